@@ -54,7 +54,7 @@ func goesOn(job *Job, f *pb.Finding) bool {
 func (t Turn) beginNextLeg(f *pb.Finding) {
 	leg, next := t.Job, t
 	next.Job = &Job{
-		Batch: leg.Batch, Index: leg.Index, Name: leg.Name, Rules: leg.Rules, LegPlan: leg.LegPlan, Copied: leg.Copied, BuiltOnUnread: leg.BuiltOnUnread,
+		Batch: leg.Batch, Index: leg.Index, Name: leg.Name, Cells: leg.Cells, Rules: leg.Rules, LegPlan: leg.LegPlan, Copied: leg.Copied, BuiltOnUnread: leg.BuiltOnUnread,
 	}
 	steps := legAfter(leg.LegPlan, leg.Spec.Leg.Number, trace.InWholeRun(leg.Spec, leg.Spec.Steps))
 	planLeg(next.Job, trace.NextLeg(leg.Spec, steps, f.Output, f.PausedState))

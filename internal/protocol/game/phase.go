@@ -56,7 +56,7 @@ func Undecided(job *Job) bool { return job.Result == nil || Recalled(job) }
 // NewJob returns the record of a job that is Queued. Its clock starts no earlier than its batch's, since an earlier
 // try of a submission may be completed by a later one.
 func NewJob(b *ledgerpb.Batch, staged *ledgerpb.StagedJob, builtOnUnread string) *Job {
-	job := &Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, RunMs: staged.RunMs, Copied: staged.Copied, BuiltOnUnread: builtOnUnread}
+	job := &Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, RunMs: staged.RunMs, Cells: staged.Cells, Copied: staged.Copied, BuiltOnUnread: builtOnUnread}
 	if job.Spec.GetSubmitted() != 0 && job.Spec.Submitted < b.ClockSecond {
 		job.Spec = proto.CloneOf(job.Spec)
 		job.Spec.Submitted = b.ClockSecond

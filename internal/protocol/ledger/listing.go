@@ -16,7 +16,7 @@ import (
 // A brief is a job's record with only these fields, and only its first attempt. They are what a list of results
 // shows, and the others take three times as long to decode. A brief is for reading, and no rule may be given one.
 var briefFields = fieldsOf(new(ledgerpb.Job).ProtoReflect().Descriptor(),
-	"batch", "index", "name", "result", "alarm", "leg_of", "replay_differed", "spec.leg", "attempts.granted_ms")
+	"batch", "index", "name", "cells", "result", "alarm", "leg_of", "replay_differed", "spec.leg", "attempts.granted_ms")
 
 // ReadBriefs is [ReadJobs] for briefs.
 func ReadBriefs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {

@@ -1086,6 +1086,7 @@ type StagedJob struct {
 	// As in a NewJob.
 	Copied []*v1.Mount `protobuf:"bytes,3,rep,name=copied,proto3" json:"copied,omitempty"`
 	RunMs  int64       `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	Cells  string      `protobuf:"bytes,1060,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Set if it is to run in legs. The spec is that of the whole run.
 	LegPlan       *LegPlan `protobuf:"bytes,600,opt,name=leg_plan,json=legPlan,proto3" json:"leg_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1148,6 +1149,13 @@ func (x *StagedJob) GetRunMs() int64 {
 		return x.RunMs
 	}
 	return 0
+}
+
+func (x *StagedJob) GetCells() string {
+	if x != nil {
+		return x.Cells
+	}
+	return ""
 }
 
 func (x *StagedJob) GetLegPlan() *LegPlan {
@@ -4240,12 +4248,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12.\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"\xc0\x01\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"\xd7\x01\n" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12*\n" +
 	"\x06copied\x18\x03 \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
-	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x124\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12\x15\n" +
+	"\x05cells\x18\xa4\b \x01(\tR\x05cells\x124\n" +
 	"\bleg_plan\x18\xd8\x04 \x01(\v2\x18.twinstep.ledger.LegPlanR\alegPlan\"N\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +

@@ -557,7 +557,8 @@ type Job struct {
 	// As in a NewJob.
 	Copied []*v1.Mount `protobuf:"bytes,113,rep,name=copied,proto3" json:"copied,omitempty"`
 	// As in a NewJob.
-	RunMs int64 `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	RunMs int64  `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	Cells string `protobuf:"bytes,1060,opt,name=cells,proto3" json:"cells,omitempty"`
 	// An ancestor that never read what it was given from an earlier job, as BATCH/JOB, if it has one.
 	BuiltOnUnread string `protobuf:"bytes,140,opt,name=built_on_unread,json=builtOnUnread,proto3" json:"built_on_unread,omitempty"`
 	// Set if it runs in legs.
@@ -888,6 +889,13 @@ func (x *Job) GetRunMs() int64 {
 		return x.RunMs
 	}
 	return 0
+}
+
+func (x *Job) GetCells() string {
+	if x != nil {
+		return x.Cells
+	}
+	return ""
 }
 
 func (x *Job) GetBuiltOnUnread() string {
@@ -3086,7 +3094,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\xe1\x0f\n" +
+	"\x14_unstarted_statement\"\xf8\x0f\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -3132,7 +3140,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
-	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12'\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12\x15\n" +
+	"\x05cells\x18\xa4\b \x01(\tR\x05cells\x12'\n" +
 	"\x0fbuilt_on_unread\x18\x8c\x01 \x01(\tR\rbuiltOnUnread\x124\n" +
 	"\bleg_plan\x18\xd8\x04 \x01(\v2\x18.twinstep.ledger.LegPlanR\alegPlan\x12\x1b\n" +
 	"\x06leg_of\x18\xd9\x04 \x01(\rH\x02R\x05legOf\x88\x01\x01\x12 \n" +

@@ -107,7 +107,10 @@ type NewJob struct {
 	Variables []string `protobuf:"bytes,240,rep,name=variables,proto3" json:"variables,omitempty"`
 	// How long the lab expects one run of this job to take, up to 30 days. All jobs of a batch declare it, or none does.
 	// The longest start first, and no run's deadline assumes less. It is no part of the job's spec or its receipt.
-	RunMs         int64 `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	RunMs int64 `protobuf:"varint,640,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
+	// For a job that is named by its place in a table: digests of its row's cells, up to 1 KiB. By those, the next night sees whether
+	// the row has moved. They are no part of the job's spec or its receipt, and no worker gets them.
+	Cells         string `protobuf:"bytes,1060,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +224,13 @@ func (x *NewJob) GetRunMs() int64 {
 		return x.RunMs
 	}
 	return 0
+}
+
+func (x *NewJob) GetCells() string {
+	if x != nil {
+		return x.Cells
+	}
+	return ""
 }
 
 type isNewJob_Source interface {
@@ -1020,6 +1030,8 @@ type JobResult struct {
 	StartedMs int64 `protobuf:"varint,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// Its place in the order in which the batch's jobs start, from 0.
 	Index uint32 `protobuf:"varint,900,opt,name=index,proto3" json:"index,omitempty"`
+	// As in its NewJob.
+	Cells string `protobuf:"bytes,1060,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The accepted output has been shown to be wrong. This is added for good.
 	Alarm bool `protobuf:"varint,60,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The accepted output, or one that the job was built on, has a recall that is open or
@@ -1091,6 +1103,13 @@ func (x *JobResult) GetIndex() uint32 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *JobResult) GetCells() string {
+	if x != nil {
+		return x.Cells
+	}
+	return ""
 }
 
 func (x *JobResult) GetAlarm() bool {
@@ -2674,7 +2693,7 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xc6\x02\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xdd\x02\n" +
 	"\x06NewJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2686,7 +2705,8 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x05files\x18\a \x03(\v2\x12.twinstep.v1.MountR\x05files\x12*\n" +
 	"\x06copied\x18\b \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x1d\n" +
 	"\tvariables\x18\xf0\x01 \x03(\tR\tvariables\x12\x16\n" +
-	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMsB\b\n" +
+	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12\x15\n" +
+	"\x05cells\x18\xa4\b \x01(\tR\x05cellsB\b\n" +
 	"\x06source\":\n" +
 	"\n" +
 	"RefusedJob\x12\x14\n" +
@@ -2734,13 +2754,14 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\tmask_from\x18\x85\a \x01(\rR\bmaskFrom\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x99\x02\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xb0\x02\n" +
 	"\tJobResult\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x15\n" +
-	"\x05index\x18\x84\a \x01(\rR\x05index\x12\x14\n" +
+	"\x05index\x18\x84\a \x01(\rR\x05index\x12\x15\n" +
+	"\x05cells\x18\xa4\b \x01(\tR\x05cells\x12\x14\n" +
 	"\x05alarm\x18< \x01(\bR\x05alarm\x12\x1a\n" +
 	"\brecalled\x18= \x01(\bR\brecalled\x12%\n" +
 	"\x0erecall_blocked\x18n \x01(\bR\rrecallBlocked\x12(\n" +
