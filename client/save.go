@@ -75,7 +75,7 @@ func (s *saving) note(r *pb.JobResult, c localCopy, isSynced bool) {
 
 func (s *saving) line(r *pb.JobResult, c localCopy) saved.Output {
 	line := s.originIn(s.batch)
-	line.Name, line.Files = r.Name, c.files
+	line.Name, line.Files, line.Cells = r.Name, c.files, r.Cells
 	return line
 }
 

@@ -42,6 +42,8 @@ type Job struct {
 	InputFile string
 	// RunTime is about how long one run takes. Give it to all jobs of a batch, or to none. The longest then start first.
 	RunTime time.Duration
+	// Cells is what `twinstep sweep` writes for a row of a table. It comes back in the job's result.
+	Cells string
 
 	// Args and Files are for an executable, whose input is its standard input. Where
 	// files overlap, the last counts. Those that jobs share are uploaded once.
@@ -173,7 +175,7 @@ func (s *submission) add(job Job) error {
 	if err != nil {
 		return err
 	}
-	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, RunMs: job.RunTime.Milliseconds(), Args: job.Args, Variables: job.Variables, Source: &pb.NewJob_Input{Input: input.Inline}}
+	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, RunMs: job.RunTime.Milliseconds(), Cells: job.Cells, Args: job.Args, Variables: job.Variables, Source: &pb.NewJob_Input{Input: input.Inline}}
 	if content.IsBlob(input) {
 		message.Source = &pb.NewJob_InputBlob{InputBlob: input}
 		u := upload{input, index, job, s.lists[input]}

@@ -158,7 +158,7 @@ func submitFile(ctx context.Context, c *client.Client, path, name, out string, o
 	}
 	jobs := make([]client.Job, len(lines))
 	for i, l := range lines {
-		jobs[i] = client.Job{Name: l.Name, Program: l.Program, Steps: l.Steps, Input: l.Input, InputFile: l.InputFile, Args: l.Args, RunTime: l.RunTime}
+		jobs[i] = client.Job{Name: l.Name, Program: l.Program, Steps: l.Steps, Input: l.Input, InputFile: l.InputFile, Args: l.Args, RunTime: l.RunTime, Cells: l.Cells}
 		for _, f := range l.Files {
 			file := client.File{Name: f.Name, Path: f.Path, OutputOf: f.OutputOf, From: f.From}
 			if f.Text != nil {

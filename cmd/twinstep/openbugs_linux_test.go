@@ -18,13 +18,6 @@ func TestKnownBugARepeatIgnoresTheTimeOfADirectoryAboveItsFolder(t *testing.T) {
 	}
 }
 
-func TestKnownBugRowsThatMovedAfterASweepOnAnotherClusterSwapTheirRestarts(t *testing.T) {
-	known.Failing(t, "b3-chains-8", "exited 0, not 2")
-	d := sweepingDesk(t)
-	d.sh(0, sweepOf("site oslo rome", "--as-args '{site}'", "mon"))
-	d.sh(2, `printf '%s\n' site rome oslo >../t.csv; unset TWINSTEP_TOKEN; `+execInto+"../tue --after ../mon --table ../t.csv -- ./run.sh '{site}'")
-}
-
 func TestKnownBugASweepKeepsAMembersFileOverOneThatTheLabHasAdded(t *testing.T) {
 	known.Failing(t, "b2-lab-17b", `tue/2/stdout has "tuned\n"`)
 	d := newDesk(t).staffed()

@@ -32,6 +32,7 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		RunTime string           `json:"run_time,omitempty"`
 		Leg     batchfile.Leg    `json:"leg,omitzero"`
 		Row     batchfile.Row    `json:"row,omitempty"`
+		Cells   string           `json:"cells,omitempty"`
 		After   string           `json:"after,omitempty"`
 	}
 	var (
@@ -100,10 +101,6 @@ ended or are not in that batch, and names each on standard error.`,
 				return cli.BadInput(fmt.Errorf("%s: %w", p.Name, err))
 			}
 		}
-		last := ensemble.EarlierJobs{Called: after, Batches: map[string]string{}, Client: c}
-		for name := range earlier {
-			last.Batches[name] = after
-		}
 		tonight := func(yield func(name, text string) bool) {
 			for p := range sweep.Points() {
 				if !yield(p.Name, strings.Join(arguments, " ")+" "+p.Word(0)) {
@@ -112,7 +109,7 @@ ended or are not in that batch, and names each on standard error.`,
 			}
 		}
 		cells := table.Cells()
-		if err := last.CheckRows(ctx, cells, tonight, asFile); err != nil {
+		if err := ensemble.JobsOf(c, after, earlier).CheckRows(ctx, cells, tonight, asFile); err != nil {
 			return err
 		}
 		job.Program, job.After = args[0], after
@@ -144,10 +141,11 @@ ended or are not in that batch, and names each on standard error.`,
 		if err := ensemble.StateEdits(ctx, c, inherited); err != nil {
 			return err
 		}
+		carried := cells.Carrier(sweep.Sources(), after != "")
 		for p := range sweep.Points() {
 			name, input := p.Name, p.Word(0)
 			job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
-			job.RunTime = p.Word(1)
+			job.RunTime, job.Cells = p.Word(1), carried(name)
 			run := earlier[name]
 			if reason := whyUnusable(run); earlier != nil && reason != "" {
 				terminal.Note("Leaving out %s, which has no output in %s: %s", name, after, reason)

@@ -55,7 +55,7 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 				result.StartedMs = first.Attempts[0].GrantedMs
 			}
 			resp.Results = append(resp.Results, result)
-			return len(job.Name) + proto.Size(job.Result)
+			return len(job.Name) + len(job.Cells) + proto.Size(job.Result)
 		})
 		return nil
 	})
@@ -65,7 +65,7 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 func useOf(r ledger.Reader, recalls report.BatchRecalls, job *ledgerpb.Job) *pb.JobResult {
 	hold := recalls.OfBrief(r, job)
 	return &pb.JobResult{
-		Name: job.Name, Index: job.Index, Alarm: job.Alarm,
+		Name: job.Name, Index: job.Index, Cells: job.Cells, Alarm: job.Alarm,
 		Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
 		ReplayDiffered: hold != report.Free && slices.ContainsFunc(ledger.ReadLegs(r, job), (*ledgerpb.Job).GetReplayDiffered),
 	}

@@ -149,7 +149,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 			m.OutputOf, m.Pack = batch.Name+"/"+source.Name, nil
 			plan.redirected = append(plan.redirected, m)
 		}
-		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, RunMs: job.RunMs, LegPlan: job.LegPlan, Copied: copied})
+		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, RunMs: job.RunMs, Cells: job.Cells, LegPlan: job.LegPlan, Copied: copied})
 	}
 	for _, id := range slices.Sorted(maps.Keys(heirs)) {
 		// A submission that was never finished leaves its jobs among the users.

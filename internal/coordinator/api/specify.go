@@ -51,6 +51,9 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 		if err == nil {
 			err = cmp.Or(checkRunTime(job, first), checkMemory(spec, poolBytes), files.give(spec, job))
 		}
+		if len(job.Cells) > batchfile.MaxCarriedBytes {
+			err = fmt.Errorf(`its "cells" have more than %d bytes`, batchfile.MaxCarriedBytes)
+		}
 		if names[strings.ToLower(job.Name)] = true; len(names) <= i { // some file systems ignore the case
 			err = fmt.Errorf("the name %q is used twice", job.Name)
 		}
@@ -71,7 +74,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, pro
 			spec.Seed = labs.Seed(batch, i)
 			files.beginAfterSources(i)
 		}
-		staged[i], jobs[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, RunMs: job.RunMs, Copied: job.Copied}, nil
+		staged[i], jobs[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec, RunMs: job.RunMs, Cells: job.Cells, Copied: job.Copied}, nil
 	}
 	return staged, nil
 }

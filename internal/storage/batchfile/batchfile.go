@@ -59,6 +59,8 @@ type Job struct {
 	Leg   Leg
 	// Row is set by a sweep that could not check that the rows of its table are still in their places.
 	Row Row
+	// Cells is what [Cells.Carrier] has made.
+	Cells string
 	// After is the batch that `sweep --after` has named.
 	After string
 }
@@ -178,7 +180,7 @@ func beside(batchFile, path string) string {
 
 // jobOf makes a job of the fields on one line of a file.
 func jobOf(fields map[string]string, path string, line int) (job Job, err error) {
-	job = Job{Line: line, Name: fields["name"], Program: fields["program"], Input: []byte(fields["input"]), After: fields["after"], InputFile: beside(path, fields["input_file"])}
+	job = Job{Line: line, Name: fields["name"], Program: fields["program"], Input: []byte(fields["input"]), After: fields["after"], Cells: fields["cells"], InputFile: beside(path, fields["input_file"])}
 	_, hasInput := fields["input"]
 	_, hasFile := fields["input_file"]
 	switch {
@@ -260,7 +262,7 @@ func decode(text []byte, fields map[string]string) error {
 		}
 		rest = strings.TrimLeft(rest, punctuation)
 		switch key {
-		case "name", "program", "input", "input_file", "run_time", "leg", "after":
+		case "name", "program", "input", "input_file", "run_time", "leg", "after", "cells":
 			if rest[0] != '"' {
 				return fmt.Errorf("%q must be a string", key)
 			}

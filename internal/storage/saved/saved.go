@@ -30,6 +30,8 @@ type Output struct {
 	Batch   string `json:"batch"`
 	// Files is nil while the output is being saved. The folder may then be the new one, or still an older one.
 	Files digests.Files `json:"files"`
+	// Cells is as in the job's result.
+	Cells string `json:"cells,omitzero"`
 	// Failed says that the job has ended with no output. Whatever has its name is something else.
 	Failed bool `json:"failed,omitzero"`
 }

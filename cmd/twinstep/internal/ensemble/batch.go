@@ -67,6 +67,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 	}
 	// The trial's date counts too, since this machine's clock may be ahead of the cluster's.
 	clockAfter := max(e.memo.LastSecond, uint32(tree.Began/int64(time.Second)))
+	carried := e.cells.Carrier(members[0].patterns, e.after.dir != "" || len(members) < len(e.members))
 	send := func(l *linker) (*pb.Batch, error) {
 		var jobs []client.Job
 		for _, m := range members {
@@ -77,7 +78,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) error {
 				input, _ = e.ReadInputFile(m.InputFile) // it has been read before
 			}
 			jobs = append(jobs, client.Job{
-				Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound, RunTime: m.RunTime,
+				Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound, RunTime: m.RunTime, Cells: carried(m.Name),
 				Args: m.Args, Variables: m.Variables, Input: input, Files: files, BuiltOn: builtOn, AlarmsLeftOut: alarms,
 			})
 		}
@@ -426,7 +427,7 @@ func (e *execution) download(ctx context.Context, c *client.Client, b *pb.Batch,
 		if err := e.noteSaved(b.Name, r, to, record[r.Name]); err != nil {
 			return nil, nil, err
 		} else if now := e.memo.Folders[r.Name]; now.Files != nil && now.Batch != before.Batch && maps.Equal(now.Files, before.Files) {
-			adopted = append(adopted, saved.Output{Name: r.Name, Cluster: e.pin, Batch: b.Name, Files: now.Files})
+			adopted = append(adopted, saved.Output{Name: r.Name, Cluster: e.pin, Batch: b.Name, Files: now.Files, Cells: r.Cells})
 		}
 	}
 	if err := saved.Add(e.dir, adopted...); err != nil {

@@ -28,13 +28,28 @@ type EarlierJobs struct {
 	// Called is what messages call their night.
 	Called  string
 	Batches map[string]string
+	// carried has the digests of the row that each was made of. It has "" for a job of an earlier release, or of no table.
+	carried map[string]string
 	*client.Client
+}
+
+// JobsOf takes the [client.Client.BestRuns] of a batch.
+func JobsOf(c *client.Client, batch string, runs map[string]client.Run) EarlierJobs {
+	b := EarlierJobs{Called: batch, Batches: map[string]string{}, carried: map[string]string{}, Client: c}
+	for name, run := range runs {
+		b.Batches[name], b.carried[name] = batch, run.GetCells()
+	}
+	return b
 }
 
 // CheckRows refuses a row that would go on from its neighbour's output. cells are those of tonight's table, and jobs yields the
 // name of each of its jobs, with its arguments and its input. asFile is the name of the file that holds that input, if one does.
 func (b EarlierJobs) CheckRows(ctx context.Context, cells batchfile.Cells, jobs iter.Seq2[string, string], asFile string) error {
-	if len(b.Batches) == 0 || cells == nil {
+	if len(b.carried) == 0 || cells == nil {
+		return nil
+	} else if hadAll, err := cells.CheckCarried(b.carried, b.Called); err != nil {
+		return cli.Exit(err, cli.ExitBadInput, batchfile.NameTheRows)
+	} else if hadAll || len(b.Batches) == 0 {
 		return nil
 	}
 	specs, err := forEachRow(ctx, oneForEachRow(slices.Collect(maps.Keys(b.Batches))), func(ctx context.Context, name string) (*pb.Spec, error) {

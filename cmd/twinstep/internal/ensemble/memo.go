@@ -77,6 +77,8 @@ type savedOutput struct {
 	Files   digests.Files `json:"files,omitzero"`
 	// job is set if the folder has another name than its job.
 	job string
+	// cells are those that its job carried, if another command has saved it.
+	cells string
 	// Lab is that of the batch. It is nil in an older memo.
 	Lab *labs.Lab `json:"lab,omitzero"`
 }

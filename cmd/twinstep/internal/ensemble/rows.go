@@ -31,13 +31,16 @@ func (e *execution) checkLastNight() error {
 	return nil
 }
 
-// checkLastBatch is [execution.checkLastNight] for a night that another command has saved. Only the cluster knows its jobs.
+// checkLastBatch is [execution.checkLastNight] for a night that another command has saved. If its jobs carried no cells, only the cluster knows what they were.
 func (e *execution) checkLastBatch(ctx context.Context, c *client.Client) error {
 	if e.after.last == nil || e.after.last.Command != "" {
 		return nil
 	}
-	last := EarlierJobs{Called: e.after.dir, Batches: map[string]string{}, Client: c}
+	last := EarlierJobs{Called: e.after.dir, Batches: map[string]string{}, carried: map[string]string{}, Client: c}
 	for name, saved := range e.after.last.Folders {
+		if saved.Batch != "" {
+			last.carried[name] = saved.cells
+		}
 		if saved.Batch != "" && saved.Cluster == e.pin {
 			last.Batches[name] = saved.Batch
 		}
@@ -71,14 +74,14 @@ func CheckSweep(ctx context.Context, c *client.Client, jobs []batchfile.Job) err
 
 // checkRowsOfFile makes the check of rows that a sweep has left to its submission, because it could not see the earlier batch.
 func checkRowsOfFile(ctx context.Context, c *client.Client, jobs []batchfile.Job) error {
-	last, cells, texts, asFile := EarlierJobs{Batches: map[string]string{}, Client: c}, batchfile.Cells{}, map[string]string{}, ""
+	last, cells, texts, asFile := "", batchfile.Cells{}, map[string]string{}, ""
 	for _, job := range jobs {
 		at := slices.IndexFunc(job.Files, func(f batchfile.File) bool { return f.OutputOf != "" })
 		if len(job.Row) == 0 || at < 0 {
 			continue
 		}
 		batch, name := path.Split(job.Files[at].OutputOf)
-		if last.Called = cmp.Or(last.Called, path.Clean(batch)); last.Called != path.Clean(batch) {
+		if last = cmp.Or(last, path.Clean(batch)); last != path.Clean(batch) {
 			continue
 		}
 		cells.SetRow(name, job.Row)
@@ -90,14 +93,11 @@ func checkRowsOfFile(ctx context.Context, c *client.Client, jobs []batchfile.Job
 	if len(cells) == 0 {
 		return nil
 	}
-	runs, err := c.BestRuns(ctx, last.Called)
+	runs, err := c.BestRuns(ctx, last)
 	if errors.Is(err, client.ErrNotFound) {
 		return nil // the submission will say so
 	} else if err != nil {
 		return err
 	}
-	for name := range runs {
-		last.Batches[name] = last.Called
-	}
-	return last.CheckRows(ctx, cells, maps.All(texts), asFile)
+	return JobsOf(c, last, runs).CheckRows(ctx, cells, maps.All(texts), asFile)
 }

@@ -40,7 +40,7 @@ func readMemoWith(dir string, outputs map[string]saved.Output) *memo {
 			m.Batches[name], m.Folders[name] = batch, savedOutput{}
 		case o.Files == nil || isMember && (m.Batches[name] == batch || maps.Equal(ours.Files, o.Files) || !hasFiles(filepath.Join(dir, name), o.Files)):
 		default:
-			m.Folders[name] = savedOutput{Cluster: o.Cluster, Batch: batch, Files: o.Files, Lab: new(labs.Of(o.Batch)), job: o.Job}
+			m.Folders[name] = savedOutput{Cluster: o.Cluster, Batch: batch, Files: o.Files, Lab: new(labs.Of(o.Batch)), job: o.Job, cells: o.Cells}
 			if m.Batches[name] == ours.Batch {
 				m.Batches[name] = batch
 			}

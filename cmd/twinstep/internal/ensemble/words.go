@@ -12,7 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
 
-// The cluster keeps no table, but it has the jobs that were made of one. A word that differs among those stands for a column.
+// The jobs of earlier releases carry no cells, nor do those that the lab has made of a table by itself. A word that differs among those stands for a column.
 
 // columnsOfWords makes columns of the texts of two nights' jobs, which are given by row. Tonight also has those of its table.
 func columnsOfWords(last, tonight map[string]string, table batchfile.Cells) (then, now batchfile.Cells) {
