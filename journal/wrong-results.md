@@ -1,0 +1,53 @@
+# What became of the 18 known wrong results
+
+## The problem
+
+The first table of the known issues had 18 ways to get a wrong result with no error. Each was to become the right answer, or a failure that names its cause. No refusal was to turn away a command that is right today.
+
+That last rule decides most rows. If a right command and a wrong one look alike to twinstep, no check can stop only the second.
+
+## Fixed
+
+| row | now |
+| --- | --- |
+| the fourth digit, from `rcpps` | [the lab's own digits](the-labs-estimates.md) |
+| a neighbour's restart, with no cluster to ask | [refused by name](carried-cells.md) |
+| a later member writes the host name | [fails by name](bugs/b3-wrong-3-later-member-wrote-the-host-name.md) |
+| a saved date after 2262 | [right](bugs/b3-wrong-1-saved-date-after-2262.md) |
+| the count of a hard link | [right](bugs/b3-wrong-4-outdated-link-was-not-counted.md) |
+
+The row about FFTW was in the wrong table: that comparison fails, and says so.
+
+## Two cases that look alike
+
+In each of these, every byte that twinstep can read is the same in both cases, and the right outcomes differ.
+
+| row | one case | the other |
+| --- | --- | --- |
+| `mkdir -p` of a directory that a job has removed | The lab typed it, and wants the directory. | It did not. The command changes no time and no inode. |
+| a sweep's file that the lab has added, or staged again | The lab's is to replace each member's own. | It is a sample for the trial of `program add`, as the manual allows, and each member's own is to stay. |
+| a gathering job's glob finds another file | `cat *.nc` reads a sample that the lab has forgotten. | It is meant to read `obs.nc` too. A native run in that folder reads the file in both cases. |
+| `verify` and files' times | The lab has published other times than its job had. | A copy or a checkout has lost them, and the model does not heed them. The lab can make the first look like the second. |
+| a member branches on the host name, and writes nothing of it | At home it takes another branch. | It takes the same. Only the private name could tell, or a run of every member at home. |
+
+## No one right answer
+
+In each of these, two native runs differ in the same way, so the job gives one of their answers.
+
+| row | the two native runs |
+| --- | --- |
+| a time limit lets a run finish | One is on a faster machine. Any bound on the speed that would catch a small excess also [refuses a good run](deadlines.md) on such a machine. |
+| MPI's count past a file's end, the gaps of a view, the bounds of an empty datatype | Open MPI itself gives two counts and two fillings, by its component for files, which it picks by the file system. The standard defines no gap. The bounds are of a type with no data, to which Open MPI gives the largest address. |
+| the time of access | One is on a disk with `noatime`. The trial's own reading also changes the lab's. |
+| a directory's time, in a repeat | The command itself changes those of its folder and of `/tmp`, and any login that of the home. The kept output had the true time when it ran, as one that prints the date has. |
+| an image lacks the lab's `/usr`, `/etc`, `~/.cache` and `~/.config` | Docker hides all four, and Apptainer the first two. To refuse a look there would stop every plot, since Matplotlib reads both directories. |
+| a read-only file of `--file` can be written | It is a copy, and `install` or `cat` makes a writable one. The manual promises that, and a model that rewrites its archived restart relies on it. |
+
+## Still open
+
+| row | the fix that exists | why it is not built |
+| --- | --- | --- |
+| `OMP_STACKSIZE`, in a program with OpenMP | Send it, and count only the stack that is touched. | The jail counts all memory that it gives. To send it today would refuse good jobs for their memory, and to fail a read would refuse `${OMP_STACKSIZE:-16M}`. |
+| the ctime of the lab's files | Send it with the program. | A pack's digest would change with each `chmod`, and a repeat would run a night again. The run outside cannot be given a ctime. |
+| a private mapping, and a closed stack | Map one page at both addresses. | A state and both twins must then know of such pages. |
+| saved files share a second | Have the download wait for as long as the job slept. | An output has only the order of its files. |
