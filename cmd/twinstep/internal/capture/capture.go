@@ -66,8 +66,7 @@ type capturing struct {
 	triedArguments []string
 	// leftInScratch is what any of the trials has left in /tmp.
 	leftInScratch []string
-	// mayWriteHostName says that one of them has, or may have if it had gone on.
-	mayWriteHostName bool
+	hasHadTrial   bool
 	// TookInput says that our own standard input has been read.
 	TookInput bool
 }
@@ -358,14 +357,15 @@ func (c *Check) Capture(ctx context.Context, patience time.Duration) (err error)
 	return nil
 }
 
-// chooseHostNaming follows each trial. One that was cut short may yet write the name, as models do in their last report. The comparison
-// then asks for --may-differ, which costs no run, where the guard would have failed every member.
+// chooseHostNaming heeds only the first trial, since only that member is compared. If it was cut short, it may yet write the name, as
+// models do in their last report. The comparison then asks for --may-differ, which costs no run, where the guard would have failed every member.
 func (c *Check) chooseHostNaming() {
-	c.mayWriteHostName = c.mayWriteHostName || c.Seen.WroteHostName || !c.Seen.Exited
-	c.Recorder.HostNaming = home.GuardsHostName
-	if c.mayWriteHostName || c.jailOnly || len(c.mayDiffer) > 0 || c.Limits.Function != "" { // whose jobs say how many steps they have
-		c.Recorder.HostNaming = home.MayWriteHostName
+	isWaived := c.jailOnly || len(c.mayDiffer) > 0
+	hasItsSteps := c.Limits.Function != "" // which would not do for two runs
+	if !c.hasHadTrial && c.Seen.Exited && !c.Seen.WroteHostName && !isWaived && !hasItsSteps {
+		c.Recorder.HostNaming = home.GuardsHostName
 	}
+	c.hasHadTrial = true
 }
 
 // hasStarted reports whether a trial that ended in this way has got all of its libraries, and was refused no file.

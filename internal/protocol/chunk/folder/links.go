@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
@@ -124,28 +125,29 @@ func (f *Folder) NameWithID(id uint64, but string) (string, error) {
 // outdated stands for the mount of the [leftover] of an inherited name, once the job has changed its file under another. From is that file's id.
 const outdated = unknown - 1
 
-// outdatedMark is the scratch file of a job that has had such a name. Any other need not go through all its files to count links.
-const outdatedMark = "/outdated"
+// outdatedMark names the scratch file that says that the file with this id has had such a name. To count the links of any other need not go through all files.
+func outdatedMark(id uint64) string { return "/outdated/" + strconv.FormatUint(id, 16) }
 
 // AsLinked returns how many names a program is told that a file has, which counts the [outdated] ones. For one of those it also returns the file's id.
 func (f *Folder) AsLinked(name string) (names, id uint64, err error) {
-	if mark, err := f.own.find(outdatedMark); mark == nil {
-		names, namesErr := f.Names(name)
-		return names, 0, cmp.Or(err, namesErr)
-	}
 	e, _, err := f.lookUp(name)
 	if err != nil {
 		return 0, 0, err
 	} else if e.left.Mount == outdated {
 		id = e.left.From
 	}
+	own := cmp.Or(id, e.id)
+	if mark, err := f.own.find(outdatedMark(own)); mark == nil {
+		names, namesErr := f.Names(name)
+		return names, 0, cmp.Or(err, namesErr)
+	}
 	entries, err := f.own.all()
 	for _, other := range entries {
-		if own := cmp.Or(id, e.id); own != 0 && other.kind != removed && (other.id == own || other.left == leftover{Mount: outdated, From: own}) {
+		if other.id == own || other.left == (leftover{Mount: outdated, From: own}) {
 			names++
 		}
 	}
-	return max(names, 1), id, err
+	return names, id, err
 }
 
 // ErrOutdated is the error of a job that uses such a name, or ends with it. It may remove or replace it.
@@ -201,7 +203,7 @@ func (f *Folder) checkOneName(name string) error {
 		case !other.isInherited():
 			err = fmt.Errorf("it changed %.100q, to which it had made a hard link, and a job has two files for those: make a copy or a symbolic link instead", name)
 		default:
-			err = cmp.Or(f.put(outdatedMark, f.newEntry(outdatedMark, file)), f.relabel(other.name, 0, false, func(other *entry) {
+			err = cmp.Or(f.put(outdatedMark(e.id), f.newEntry(outdatedMark(e.id), file)), f.relabel(other.name, 0, false, func(other *entry) {
 				other.kind, other.left, other.id, other.wasLinked = lacking, leftover{Mount: outdated, From: e.id}, 0, false
 			}))
 		}

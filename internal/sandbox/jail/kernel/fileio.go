@@ -266,7 +266,7 @@ func (p *Process) writeAt(f *openFile, data []byte, offset *uint64) (err error) 
 		p.job.Print(stream, *offset, data)
 	}
 	name, size := string(f.Name), uint64(len(data))
-	if err := cmp.Or(p.limits.within(fileSizeLimit, *offset+size), p.fs.showInPrivate(name, data, *offset), p.fs.noteHostName(data)); err != nil {
+	if err := cmp.Or(p.limits.within(fileSizeLimit, *offset+size), p.fs.showInPrivate(name, data, *offset), p.fs.noteHostName(name, data, *offset)); err != nil {
 		return err
 	}
 	return cmp.Or(p.fs.Files.WriteAt(name, data, *offset), p.fs.loadMapped(name, *offset, size, false))

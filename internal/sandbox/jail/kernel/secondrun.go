@@ -35,6 +35,7 @@ func (j *Job) Conclude() (*SecondRun, error) {
 	} else if err := j.fs.dropCopiedRecord(); err != nil {
 		return nil, err
 	}
+	wroteHostName := j.Home.HostNaming == home.GuardsHostName && j.WroteHostName()
 	record, err := j.fs.describeFolder()
 	if err != nil {
 		return nil, err
@@ -45,7 +46,7 @@ func (j *Job) Conclude() (*SecondRun, error) {
 	} else if err := j.fs.dropUnkept(); err != nil {
 		return nil, err
 	}
-	doubt, wroteHostName := j.Looks.Doubt(j.Home.Epoch()), j.Home.HostNaming == home.GuardsHostName && j.fs.wroteHostName()
+	doubt := j.Looks.Doubt(j.Home.Epoch())
 	if doubt == nil && !wroteHostName && j.Again == nil || j.fs.experiment != "" { // an experiment is only compared with a job that has ended well
 		return nil, cmp.Or(j.fs.leaveRecord(record), j.Files.LeaveReport(j.fs.Asked))
 	}
