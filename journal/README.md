@@ -110,6 +110,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
 | [Code that a job generates is still refused](generated-code.md) | Not built. The failure says how to turn numba's compiler off. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
+| [A job has the estimates of the lab's processor](the-labs-estimates.md) | GROMACS gives the trajectory that it gives at home, for a fifth more time. |
+| [What became of the 18 known wrong results](wrong-results.md) | Most that remain look exactly like a command that is right. |
 | [The comparison passes a model that writes its path, memory or times](false-alarms.md) | It had refused the right outputs of MOM6, ROMS and Veros. |
 | [A job is told only facts about the lab's machine](only-facts.md) | One guess about old outputs had caused three of six known wrong answers. |
 | [Compare the jail with a run outside](comparing-outside.md) | No dispute can find a fault that every machine shares. |
@@ -220,6 +222,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Short jobs of an executable](short-executables.md) | Three rules for large jobs applied to trivial ones. 1,500 members went from 43 s to 10 s. |
 | [Members come from tables](tables-and-names.md) | 100,000 rows are submitted in 5.8 s, and going from 10 members to 12 runs 2 jobs, not 12. |
 | [An output records the rest of its folder](the-folder-that-a-night-leaves.md) | Random chains of nights equal those in one native folder, where none of four had. |
+| [A job carries the digests of its row](carried-cells.md) | Moved rows are refused with no cluster to ask, and with no request for each row. |
 | [A night is told of the lab's edits](edits-between-nights.md) | By digests alone, 3 of 3 chains that staged a file again were wrong. Each job of a sweep now checks the edits itself. |
 | [Many outputs are copied into one input](gathering.md) | A job gathers 10,000 members, and `--keep` drops the rest. |
 | [Python drives the program](python-drives-the-binary.md) | One copy of the rules, for 30 ms a call. |

@@ -1,6 +1,7 @@
 # Approximate instructions
 
 This replaces the rule in [the jail](jail.md), by which a step that ran such an instruction could convict nobody.
+A program with a trial now has [the lab's own estimates](the-labs-estimates.md) in place of the division.
 
 ## The problem
 

@@ -17,6 +17,7 @@ That last rule decides most rows. If a right command and a wrong one look alike 
 | the count of a hard link | [right](bugs/b3-wrong-4-outdated-link-was-not-counted.md) |
 
 The row about FFTW was in the wrong table: that comparison fails, and says so.
+That a read-only file of `--file` can be written is no bug, but a promise of the manual. A model that rewrites its archived restart relies on it.
 
 ## Two cases that look alike
 
@@ -41,13 +42,19 @@ In each of these, two native runs differ in the same way, so the job gives one o
 | the time of access | One is on a disk with `noatime`. The trial's own reading also changes the lab's. |
 | a directory's time, in a repeat | The command itself changes those of its folder and of `/tmp`, and any login that of the home. The kept output had the true time when it ran, as one that prints the date has. |
 | an image lacks the lab's `/usr`, `/etc`, `~/.cache` and `~/.config` | Docker hides all four, and Apptainer the first two. To refuse a look there would stop every plot, since Matplotlib reads both directories. |
-| a read-only file of `--file` can be written | It is a copy, and `install` or `cat` makes a writable one. The manual promises that, and a model that rewrites its archived restart relies on it. |
 
 ## Still open
 
 | row | the fix that exists | why it is not built |
 | --- | --- | --- |
 | `OMP_STACKSIZE`, in a program with OpenMP | Send it, and count only the stack that is touched. | The jail counts all memory that it gives. To send it today would refuse good jobs for their memory, and to fail a read would refuse `${OMP_STACKSIZE:-16M}`. |
+| a host name that is compressed, or that a trial cut short might have written | Run every job twice, or fail each that writes it late. | The first doubles a night, since every shell asks. The second fails a whole night for a name in a log. |
+| moved rows, after a sweep of an earlier release and with no cluster | None is known. | Nothing in that folder says what the rows were. It ends with that release's folders. |
 | the ctime of the lab's files | Send it with the program. | A pack's digest would change with each `chmod`, and a repeat would run a night again. The run outside cannot be given a ctime. |
 | a private mapping, and a closed stack | Map one page at both addresses. | A state and both twins must then know of such pages. |
 | saved files share a second | Have the download wait for as long as the job slept. | An output has only the order of its files. |
+
+## An independent attempt to break the arguments
+
+The five rows that look alike stood, and five of the six that then had no one right answer. The sixth was the read-only file: at home that write fails every time, so it is a choice of ours and no second native answer.
+The same reader asked that the host name keep a row for its gaps.

@@ -1,7 +1,7 @@
 # A member differed from a native run in its fourth digit
 
 Ids: K22
-State: open
+State: fixed
 Found by: an independent trial of ranks and ensembles, on 6d57f858
 
 ## How it showed
@@ -15,18 +15,18 @@ So a third is 0.33325 at home and 0.33333 in a job. That explains a fourth digit
 
 ## Fix
 
-None yet. The threat model gives the size of the difference.
+A job has [the lab's own estimates](../the-labs-estimates.md).
 
 We first held that none is possible, since processors differ in their estimates and all workers must agree. An independent test refuted that. On an EPYC, `rcpss` and `rsqrtss`
-depended only on the exponent and the top 12 bits of the mantissa, for all floats from 1 to 4. So tables of 4,096 and 8,192 entries, recorded at the lab, could give every worker the lab's digits. That has not been built.
+depended only on the exponent and the top 12 bits of the mantissa, for all floats from 1 to 4. So tables of 4,096 and 8,192 entries, recorded at the lab, could give every worker the lab's digits.
 
 ## Test
 
-`TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome` is expected to fail.
+`TestAnApproximateInstructionGivesTheDigitsThatItDoesAtHome` grew from a test that was expected to fail.
 
 ## Cost
 
-None.
+A fifth more time for GROMACS.
 
 ## What else was tried or weighed
 

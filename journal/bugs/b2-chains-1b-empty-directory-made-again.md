@@ -1,7 +1,7 @@
 # A later night lacks an empty directory after `mkdir -p`
 
 Ids: b2-chains-1b
-State: disputed
+State: a limit: [the argument](../wrong-results.md)
 Found by: a test of what an earlier fix had left open
 
 ## How it showed

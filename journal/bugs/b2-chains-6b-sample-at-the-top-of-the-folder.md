@@ -1,7 +1,7 @@
 # A gathering job at the top of its folder reads its trial's sample
 
 Ids: b2-chains-6b
-State: open; a fix was built, and taken out
+State: a limit: [the argument](../wrong-results.md)
 Found by: our own test, after the fix of b2-chains-6
 
 ## How it showed

@@ -25,7 +25,7 @@ would spare nobody, since every shell asks. And a job on any scheduler sees anot
 
 ## Test
 
-`check/bugs/open/known/16-later-member-sees-a-made-up-machine.sh` now differs only in the host name, and is still expected to fail.
+The tester's script passes since [b3-wrong-3](b3-wrong-3-later-member-wrote-the-host-name.md).
 `compare.txtar`, `TestAJobHasTheLabsUmaskAndSizeOfMemory`, `TestAJobHasTheLabsUser` and `TestAJobHasTheLabsGroupsOnlyIfItsTrialAsked` test the rest.
 
 ## Cost

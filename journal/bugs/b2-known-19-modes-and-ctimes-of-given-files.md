@@ -18,7 +18,7 @@ None. The option below was weighed on paper, and was not built.
 
 ## Test
 
-`TestKnownBugAGivenFileIsNeverReadOnly` and `TestKnownBugALabsFileHasNoCtimeOfItsOwn` are expected to fail.
+`TestKnownBugALabsFileHasNoCtimeOfItsOwn` is expected to fail. That a given file can be written is [a promise of the manual](../wrong-results.md).
 
 ## Cost
 

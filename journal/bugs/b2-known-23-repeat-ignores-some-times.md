@@ -1,7 +1,7 @@
 # A repeat keeps an output that depends on a directory's time
 
 Ids: b2-known-23
-State: open
+State: a limit: [the argument](../wrong-results.md)
 Found by: an independent reading of the known issues
 
 ## How it showed

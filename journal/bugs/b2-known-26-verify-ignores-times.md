@@ -1,7 +1,7 @@
 # `verify` passes a result that files' times have steered
 
 Ids: b2-known-26
-State: open; a fix was built, and taken out
+State: a limit: [the argument](../wrong-results.md)
 Found by: an independent test of the known limits, on 88c8937c
 
 ## How it showed

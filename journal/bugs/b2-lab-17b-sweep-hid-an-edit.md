@@ -1,7 +1,7 @@
 # A sweep's output hid the lab's edit of its namelist
 
 Ids: b2-lab-17b
-State: fixed in part
+State: fixed, but for [a limit](../wrong-results.md)
 Found by: the work on b2-lab-17
 
 ## How it showed

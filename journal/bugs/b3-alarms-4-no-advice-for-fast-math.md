@@ -1,7 +1,7 @@
 # The comparison did not say that -O2 cures a difference from -Ofast
 
 Ids: b3-alarms-4
-State: fixed
+State: fixed, and then overtaken: `-Ofast` now gives [the lab's digits](../the-labs-estimates.md), and the advice is gone
 Found by: a study of twelve real programs, on 810e1c4c
 
 ## How it showed

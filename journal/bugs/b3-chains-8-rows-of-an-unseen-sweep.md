@@ -1,7 +1,7 @@
 # Moved rows swap their restarts after a sweep that the cluster does not have
 
 Ids: b3-chains-8
-State: open
+State: fixed
 Found by: reading, while the checks of rows were reworked
 
 ## How it showed
@@ -14,16 +14,16 @@ Only `exec` keeps a table's rows beside its outputs. For other nights the jobs a
 
 ## Fix
 
-None.
+[A job carries the digests of its row](../carried-cells.md), and a download saves them.
 
 ## Test
 
-`TestKnownBugRowsThatMovedAfterASweepOnAnotherClusterSwapTheirRestarts`, in `cmd/twinstep`, is expected to fail.
+`TestExecChecksTheRowsOfASweepWithNoCluster`, in `cmd/twinstep`, grew from a test that was expected to fail.
 
 ## Cost
 
-None.
+About 20 bytes in the ledger for each cell that a job uses.
 
 ## What else was tried or weighed
 
-To refuse would stop the chains whose table has not moved. A job could carry the digests of its row, and a download could save them. That would also replace the guesses in `words.go`.
+To refuse would stop the chains whose table has not moved.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
@@ -325,16 +323,6 @@ func TestKnownBugALabsFileHasNoCtimeOfItsOwn(t *testing.T) {
 	k.paths.Directory = []byte(k.fs.Home.Folder)
 	if s := statOf(t, k, "stat", pathAddr("a")); s.Changed == s.Modified {
 		t.Error("it is the time of its contents")
-	}
-}
-
-func TestKnownBugAGivenFileIsNeverReadOnly(t *testing.T) {
-	known.Failing(t, "known-18", "a job is given the same")
-	local := filepath.Join(t.TempDir(), "a")
-	must(0, os.WriteFile(local, []byte("data"), 0o644))
-	writable := must(spool.InputOfPath(local)).Content.Sha256
-	if must(0, os.Chmod(local, 0o444)); bytes.Equal(must(spool.InputOfPath(local)).Content.Sha256, writable) {
-		t.Error("a job is given the same")
 	}
 }
 
