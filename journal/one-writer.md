@@ -39,7 +39,8 @@ All of it was moved in one commit. The store was the same, byte for byte, after 
 
 **An independent attempt to break it** did better. A new fuzzer played nearly every command, several to an entry, with upgrades from all six releases, legs, lost blobs, drops and few parties.
 Of its 7,500 histories, 3 differed. We had moved the clearing of `Unrepeated` to the end of any recall, having argued that this was the same. It was not, when an audit is cancelled. It was put back, and then all 7,500 were the same, through 1,495,366 entries.
-So the recorded histories prove less than their number suggests: they never cancel the audit of an older job, and never block a recall for want of parties.
+So the recorded histories prove less than their number suggests: they never cancel the audit of an older job, and [never block a recall for want of parties](bugs/b3-reader-1-recall-stayed-blocked.md).
+That fuzzer is now one of the ledger's tests, so it is recorded with the others.
 
 One difference is on purpose, and neither set of histories shows it. A silence now queues its job to be settled before it withdraws the question, and not after.
 That changes an order only if the question held the last use of a blob that is also a lost output.

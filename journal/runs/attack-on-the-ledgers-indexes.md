@@ -17,7 +17,7 @@ It found one stale recall, and no way for nodes to differ.
 The cause is older than the indexes, but every change to a worker used to bring a review. The output is withheld, and an audit ends the recall.
 In this case another run by that party would add no voice. It would if the first had not counted, as when it was not drawn or its machine was marked.
 `TestKnownBugARecallThatEveryPartyHasRunStaysBlocked` shows it. We did not mend it. Three lines that open the recall at once pass that test (7f7012f6), and were taken out again: they would have the party run it until its attempts are used up.
-It would be better if a run that counts for the recall barred its party even when released.
+It would be better if a run that counts for the recall barred its party even when released. [That was done later](../bugs/b3-reader-1-recall-stayed-blocked.md).
 
 ## What held
 

@@ -89,7 +89,7 @@ func (t Turn) dismissWorker(a *Attempt) {
 	}
 }
 
-// settleByOutput is all that is left of [Turn.Settle].
+// settleByOutput is all that is left of the rules for such a job.
 func (t Turn) settleByOutput() {
 	job := t.Job
 	// Nobody but a trusted worker is given the job again, so nobody owes it a root.

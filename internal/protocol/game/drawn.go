@@ -1,6 +1,10 @@
 package game
 
-import ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+import (
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
 
 // The ledger holds a draw, since that takes the weights of all parties. This file has what a job makes of one.
 
@@ -50,8 +54,19 @@ func (t Turn) Lapse(draw, leg uint32) {
 // the party, or one that it may not check, already has an attempt that counts.
 func (g Game) Barred(party string) bool {
 	return g.Job.Doubted && party != Referee && g.vouchedFor(party) || has(g.Job, func(a *Attempt) bool {
-		return !g.Trust.Independent(a.Party, party) && (UnderWay(a) || g.Vouches(a) && !Unresponsive(a))
+		return !g.Trust.Independent(a.Party, party) && (UnderWay(a) || g.Vouches(a) && !Unresponsive(a) || hasHadItsSay(g.Job, a))
 	})
+}
+
+// hasHadItsSay reports whether a run has borne a doubted result out, and its party is to make no more. A blocked recall lets
+// its traces go, which frees their parties, and another of their machines may count where this one did not. But they may use only
+// half of the attempts that a recall gets without a replay. The rest are for parties that have yet to come.
+//
+// It reads only the record, so no change in the fleet can make it stale.
+func hasHadItsSay(job *Job, a *Attempt) bool {
+	recent := RecentAttempts(job)
+	return job.Doubted && len(recent) >= MaxAttemptsBeforeReplay/2 && slices.Contains(recent, a) &&
+		Is(a, Released) && !a.Silent && !Trusted(a) && HoldsAccepted(job, a) && !Gainsaid(job)
 }
 
 // AnyThirdParty reports whether a party that has not vouched for the result may work, online or not.

@@ -170,6 +170,11 @@ func (t Turn) Stale(was *ledgerpb.PendingRecall) bool {
 		was.InputsGone && t.recallable()
 }
 
+// unblocked reports whether a job's own record has changed so that it need not be Blocked, or now lacks only its start.
+func (t Turn) unblocked() bool {
+	return t.Job.Recall == recallBlocked && (t.Remedy().Kind != Block || t.awaitsStart() && !t.legBefore().Job.OutputWanted)
+}
+
 // settleReview is for a job that is Reviewing, however it is judged.
 func (t Turn) settleReview() {
 	job := t.Job

@@ -12,12 +12,19 @@ import (
 // Settle applies every rule that an open job's attempts allow, and so takes it from phase to phase. It looks only at the
 // current state of the job, so the order of the events that led there cannot matter.
 func (t Turn) Settle() {
-	job := t.Job
 	t.dropHints()
-	if t.settleEarly(); ByOutput(job) {
+	if t.settleEarly(); ByOutput(t.Job) {
 		t.settleByOutput()
-		return
+	} else {
+		t.settleByRoot()
 	}
+	if t.unblocked() {
+		t.Reopen()
+	}
+}
+
+func (t Turn) settleByRoot() {
+	job := t.Job
 	if job.Result == nil {
 		if reason := t.deadEnd(); reason != "" {
 			t.GiveUpFor(reason)

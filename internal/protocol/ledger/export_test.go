@@ -31,6 +31,9 @@ func (l *Ledger) CheckShortcuts(store Writer) error {
 		if l.batches[id.Batch].open[id.Index] != job || slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return !l.drawn[d.Party][job] }) {
 			return fmt.Errorf("open job %v is missing from an index", id)
 		}
+		if phase := game.PhaseOf(job); phase == game.Queued || phase == game.Settled {
+			return fmt.Errorf("open job %v is %v", id, phase)
+		}
 		if game.Stalled(job, l.Wants(job)) {
 			return fmt.Errorf("open job %v has no want, nothing under way and no block: %v", id, job)
 		}

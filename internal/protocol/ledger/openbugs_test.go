@@ -123,27 +123,3 @@ func TestKnownBugARightOutputGetsAnAlarmIfTheTrueRunEndsInAnEarlierLeg(t *testin
 		t.Error("a right output has an alarm:", Describe(y.job(1)))
 	}
 }
-
-// Closing the job releases the third party's run, so that party could be drawn again. But no review follows.
-func TestKnownBugARecallThatEveryPartyHasRunStaysBlocked(t *testing.T) {
-	known.Failing(t, "b3-reader-1", "it stays blocked")
-	p := newPlot(t, Lasting)
-	p.Applied = nil // which would find the same
-	p.join("north", "another", truthful)
-	p.Cast(p.Horizon(), truthful)
-	p.Cast(p.Horizon()+1, truthful)
-	p.play(Lasting, p.bonnie, p.clyde)
-	p.again(p.audit(1), p.pool)
-	p.again(3, p.north)
-	for range 3 {
-		p.Do(p.Grant(ledger.JobID{Batch: 3}, p.pool.Id))
-		p.do(BlameProgram(p.Horizon() - 1))
-	}
-	p.measure(p.north, pb.Action_ACTION_QUARANTINE)
-	if err := p.CheckShortcuts(p.Store); err != nil {
-		t.Error("it stays blocked:", err)
-	}
-	if p.audit(3); p.again(3, p.pool).Recall != pb.Recall_RECALL_CONFIRMED {
-		t.Error("an audit does not end it:", Describe(p.job(3)))
-	}
-}

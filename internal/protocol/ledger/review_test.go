@@ -3,8 +3,10 @@ package ledger_test
 import (
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -73,5 +75,98 @@ func TestARecallIsNotBlockedForALateReplayThatIsCalledOff(t *testing.T) {
 	p.do(&ledgerpb.Miss{Attempt: p.give(job, p.pool).Id})
 	if p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(job.Attempts))}); !job.GivenUp || p.Wants(job).Runs() != 1 {
 		t.Error(Describe(job))
+	}
+}
+
+// failReplays has a trusted worker fail all the replays that a recall may have.
+func (y *yard) failReplays(id ledger.JobID, pool *ledger.Worker) {
+	for range 3 {
+		y.do(BlameProgram(y.give(y.Job(id), pool).Id))
+	}
+}
+
+// The true result of two exposed colluders takes three other parties, and there is only one.
+func TestTheOnlyThirdPartyLeavesAttemptsOfARecallForOthers(t *testing.T) {
+	p, id := newPlot(t, Lasting), ledger.JobID{Batch: 3}
+	p.checkShortcutsAlways()
+	p.Cast(p.Horizon(), truthful)
+	p.Cast(p.Horizon()+1, truthful)
+	p.play(Lasting, p.bonnie, p.clyde)
+	p.again(p.audit(1), p.pool)
+	p.again(3, p.north)
+	p.failReplays(id, p.pool)
+	for p.Job(id) != nil {
+		p.finish(p.give(p.Job(id), p.north).Job)
+	}
+	if job := p.job(3); game.PhaseOf(job) != game.Blocked || len(game.RecentAttempts(job)) != game.MaxAttemptsBeforeReplay/2 {
+		t.Fatal("with no other party:", Describe(job))
+	}
+	if job := p.again(3, p.join("east", "e", truthful), p.join("west", "w", truthful)); job.Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error("with two more:", Describe(job))
+	}
+}
+
+// The only third party makes the recall's run on a machine whose word does not count. No change in the fleet follows to bring a review.
+func TestARunThatDoesNotCountLeavesItsPartyFreeToEndTheRecall(t *testing.T) {
+	y := newYard(t)
+	y.checkShortcutsAlways()
+	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", truthful), y.join(ledger.Referee, "pool", truthful)
+	exposed, sound := y.join("south", "s1", truthful), y.join("south", "s2", truthful)
+	y.play(Lasting, north, rogue)
+	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200})
+	y.again(y.play(Lasting, exposed, north).Batch, pool)
+	y.Cast(y.Horizon(), colluder)
+	y.play(Lasting, rogue, north)
+	if job := y.again(1, exposed); !ledger.Recalled(job) {
+		t.Fatal("an exposed machine has ended it:", Describe(job))
+	}
+	if y.failReplays(theJob, pool); y.Job(theJob) == nil {
+		t.Fatal("it is blocked:", Describe(y.job(1)))
+	}
+	if job := y.again(1, sound); job.Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error(Describe(job))
+	}
+}
+
+func (y *yard) checkShortcutsAlways() {
+	y.Applied = func(e ledger.Entry, _ ledger.Changes) {
+		if err := y.CheckShortcuts(y.Store); err != nil {
+			y.t.Fatalf("after %v: %v", e.Proposal, err)
+		}
+	}
+}
+
+// Two exposed colluders have run some legs truly, there is one other party, and most replays fail. Some legs have lost their starts.
+func TestNoRecallStaysBlockedForNothingWhenPartiesAreFew(t *testing.T) {
+	for seed := range *entrySeeds / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, p := rand.New(rand.NewPCG(seed, 1)), newPlot(t, Lasting)
+			const batch, legs = 3, 13
+			p.checkShortcutsAlways()
+			p.StartBytes, p.jobs = 1<<20, batch
+			p.do(Stage("long", &pb.BatchOptions{LegSteps: 400}, Spec(Lasting, 1, legs*400)))
+			for range legs {
+				p.Cast(p.Horizon(), truthful)
+				p.Cast(p.Horizon()+1, truthful)
+				p.again(batch, p.bonnie, p.clyde)
+			}
+			p.again(p.audit(1), p.pool)
+			for range 150 {
+				index := r.Uint32N(5)
+				id, next := ledger.JobID{Batch: batch, Index: index}, p.Horizon()
+				switch n := r.IntN(20); {
+				case n < 2:
+					p.do(&ledgerpb.Audit{Batch: batch, Jobs: []uint32{index}})
+				case p.Job(id) == nil:
+				case n < 8:
+					p.Do(p.Grant(id, p.north.Id))
+					p.finish(p.Job(id))
+				default:
+					if p.Do(p.Grant(id, p.pool.Id)); p.Horizon() > next {
+						p.do(BlameProgram(next))
+					}
+				}
+			}
+		})
 	}
 }
