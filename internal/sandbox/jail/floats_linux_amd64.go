@@ -15,10 +15,10 @@ func (p *Process) Floats() (FloatRegisters, error) {
 	f := FloatsIn(p.xsave)
 	// Most instructions leave the condition codes undefined, so processors may differ in them. A program
 	// that is about to read them has set them, or else does not pass the checking translation.
-	if err == nil && p.copies != nil && p.copies.HasUndefinedX87Codes() && p.program.image.MayReadX87Codes(p.Regs.Rip) {
+	if err == nil && p.copies != nil && p.copies.HasUndefinedX87Codes() && p.code().MayReadX87Codes(p.Regs.Rip) {
 		return f, unsure("it may be about to read the x87's condition codes while they are undefined")
 	}
-	if f.X87Status&x87ConditionCodes != 0 && !p.program.image.MayReadX87Codes(p.Regs.Rip) {
+	if f.X87Status&x87ConditionCodes != 0 && !p.code().MayReadX87Codes(p.Regs.Rip) {
 		f.X87Status &^= x87ConditionCodes
 	}
 	return f, err

@@ -12,6 +12,7 @@
 //   - The kernel interrupts it as it uses processor time, and the parent ends it at
 //     its limit. It dies if the parent does.
 //   - Every instruction gives the same result on every machine, or fails the program.
+//   - Code that it has generated runs only while it cannot be written (see seal_linux_amd64.go).
 //   - It cannot read the processor's clock. To make that cheap, each [Process] is
 //     two of the host's (see twins_linux_amd64.go), and all of this holds for both.
 //
@@ -63,9 +64,9 @@ type FloatRegisters struct {
 // InitialFloats are those with which Linux starts a program.
 var InitialFloats = FloatRegisters{X87Control: 0x37f, MXCSR: 0x1f80}
 
-// A Protection has the pages of its memory that a process may not touch, and those that it may not write to.
+// A Protection has the pages of its memory that a process may not touch, those that it may not write to, and those of its heap that it may run.
 // Each list is in order and apart, and may have a few thousand spans.
-type Protection struct{ Forbidden, ReadOnly []image.Span }
+type Protection struct{ Forbidden, ReadOnly, Runnable []image.Span }
 
 // A Failure is the program's own: it crashed, or ran out of time. Its reason is the same on
 // every machine. Every other error of a process is the machine's, and wraps [program.ErrUnfit].

@@ -219,7 +219,7 @@ func TestTheProcessorIsAlwaysTheSame(t *testing.T) {
 
 func TestTheProcessorGivesItsCacheWhereOpenBLASLooks(t *testing.T) {
 	const leaf = 0x8000_0006
-	if last, kibibytes := cpuid(0x8000_0000, 0)[0], cpuid(leaf, 0)[2]>>16; last < leaf || kibibytes != 1024 {
+	if last, kibibytes := cpuid(0x8000_0000, 0, false)[0], cpuid(leaf, 0, false)[2]>>16; last < leaf || kibibytes != 1024 {
 		t.Errorf("the last leaf is %#x, and the cache has %d KiB", last, kibibytes)
 	}
 }

@@ -44,8 +44,10 @@ type Process struct {
 	pid, idlePid int
 	slow         bool
 
-	// The limits that it is to have, and those that each twin has had so far.
-	wanted, applied, idleApplied Protection
+	// The limits that it is to have, and what each twin has had so far.
+	wanted               Protection
+	seals                seals
+	applied, idleApplied rights
 
 	// The core to which each twin keeps, if any.
 	cores, idleCores unix.CPUSet
@@ -54,6 +56,8 @@ type Process struct {
 	waiter waiter
 	// translator is nil while it runs the program's own code, and otherwise is copies.
 	translator, copies *image.Translator
+	// detourEnd is zero unless it has begun to translate by itself. From that age on it may stop.
+	detourEnd uint64
 }
 
 // An Allowance is a limit on processor time. That is the ticks that its processes have had, and what their parent has spent on them.
@@ -97,6 +101,8 @@ func (p *Process) Resume() (Stop, error) {
 	if unix.Gettid() != p.thread {
 		panic("jail: a process was used by a goroutine that did not start it")
 	}
+	p.reviewSeals()
+	p.endDetour()
 	p.enterCopy()
 	for {
 		if p.ticked+threadTime()-p.parentStart > p.limit {
@@ -162,10 +168,12 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 		return 0, unsure("it used memory that is no part of its state, at " + p.program.image.Locate(p.place()))
 	case signal == unix.SIGSEGV && info.code == pageForbids && !p.slow: // if it is a crash, the slow twin will crash too
 		return 0, p.changeTwins()
+	case signal == unix.SIGSEGV && info.code == pageForbids && p.mendsFault(image.PageOf(info.addr)):
+		return 0, nil
 	case signal == unix.SIGTRAP && info.code == fromKernel:
 		return p.trapped()
 	case signal == unix.SIGSEGV && info.code == fromKernel:
-		if p.emulate() {
+		if p.emulate(p.faulted()) {
 			p.enterCopy()
 			return 0, nil
 		}
@@ -220,8 +228,12 @@ func (p *Process) crash(signal unix.Signal, nearNull bool) error {
 		switch what = "a segmentation fault"; {
 		case rip&^(image.PageBytes-1) == oldClockPage:
 			return &Failure{Reason: forbiddenWay}
-		case img.Heap.Holds(rip, 1):
-			return &Failure{Reason: "it ran code that it had written or mapped itself, which the jail cannot check: turn its just-in-time compiler off (for numba, give --env NUMBA_DISABLE_JIT=1)"}
+		case img.Heap.Holds(rip, 1) && !img.MayGenerate:
+			return &Failure{Reason: "it ran code that it had written or mapped itself, as a just-in-time compiler does: only an executable that this release has added may do that"}
+		case img.Heap.Holds(rip, 1) && p.codeOn(image.PageOf(rip)) == nil:
+			what = "a jump to memory that it had not made executable"
+		case img.Heap.Holds(rip, 1) && !image.Covers(p.wanted.ReadOnly, rip):
+			what += " in generated code, which may not write to the page that it runs on"
 		case img.Stack.Addr-p.Regs.Rsp < farthestOverflow:
 			what = fmt.Sprintf("an overflow of its stack of %d MiB, which is an eighth of its memory (raise --memory-mib)", img.Stack.Size>>20)
 		case nearNull:
@@ -288,17 +300,26 @@ func (p *Process) Memory(addr, n uint64) ([]byte, bool) {
 	return p.memory[offset : offset+n : offset+n], true
 }
 
+// offsetOf is the one way by which the parent reaches the program's memory to change it.
 func (p *Process) offsetOf(span image.Span) (uint64, bool) {
-	segments := p.program.image.Writable
+	offset, ok := p.program.offsetOf(span)
+	if ok {
+		p.seals.noteReach(span)
+	}
+	return offset, ok
+}
+
+func (prog *Program) offsetOf(span image.Span) (uint64, bool) {
+	segments := prog.image.Writable
 	i := image.Find(segments, span.Addr)
 	if i < 0 || !segments[i].Holds(span.Addr, span.Size) {
 		return 0, false
 	}
-	return p.program.offsets[i] + span.Addr - segments[i].Addr, true
+	return prog.offsets[i] + span.Addr - segments[i].Addr, true
 }
 
 // Touched yields, in order of address, runs of pages outside of which the writable
-// memory within a span is zero. To read the rest would make the kernel allocate it.
+// memory within a span is zero. To read the rest would make the kernel allocate it. They are only to be read.
 func (p *Process) Touched(within image.Span) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		var from, to uint64 // a run in the file, which may cover several segments

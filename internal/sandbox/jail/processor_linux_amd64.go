@@ -6,14 +6,18 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// emulate runs the instruction that has just faulted, if it is one that the jail answers.
-func (p *Process) emulate() bool {
+// faulted returns the first bytes of the instruction that has just faulted.
+func (p *Process) faulted() []byte {
 	const longestEmulated = 3
-	r := &p.Regs
-	code, ok := p.Memory(r.Rip, longestEmulated)
-	if !ok {
-		code = p.program.image.Constant(r.Rip)
+	if code, ok := p.Memory(p.Regs.Rip, longestEmulated); ok {
+		return code
 	}
+	return p.program.image.Constant(p.Regs.Rip)
+}
+
+// emulate runs the instruction at which the process is, if it is one that the jail answers.
+func (p *Process) emulate(code []byte) bool {
+	r := &p.Regs
 	is := func(instruction string) bool {
 		if !bytes.HasPrefix(code, []byte(instruction)) {
 			return false
@@ -23,7 +27,7 @@ func (p *Process) emulate() bool {
 	}
 	switch {
 	case is(image.PinnedCPUID):
-		answer := cpuid(uint32(r.Rax), uint32(r.Rcx))
+		answer := cpuid(uint32(r.Rax), uint32(r.Rcx), p.program.isJulia)
 		r.Rax, r.Rbx, r.Rcx, r.Rdx = answer[0], answer[1], answer[2], answer[3]
 	case is(image.PinnedXGETBV):
 		r.Rax, r.Rdx = x87Part|lowerPart|upperPart, 0
@@ -50,8 +54,15 @@ func (p *Process) readTimeStamp() {
 // glibc choose the same exp, pow and memcpy everywhere, and the same exp and pow
 // as it does outside the jail on any recent machine. The vendor is Intel, because
 // glibc ignores the features of one that it does not know.
-func cpuid(leaf, subleaf uint32) [4]uint64 {
+//
+// Julia takes its code for x86-64-v3 only from a processor that has three more features, and otherwise rounds
+// without FMA. No other program is told of them, since one of them is there only in name. See journal/generated-code.md.
+func cpuid(leaf, subleaf uint32, forJulia bool) [4]uint64 {
 	type question struct{ leaf, subleaf uint32 }
+	var pclmulqdq, fsgsbase, xsaveopt uint64
+	if forJulia {
+		pclmulqdq, fsgsbase, xsaveopt = 2, 1, 1
+	}
 	if leaf != 4 && leaf != 7 && leaf != 0xd {
 		subleaf = 0
 	}
@@ -65,7 +76,7 @@ func cpuid(leaf, subleaf uint32) [4]uint64 {
 		return [4]uint64{0xd, 0x756e6547, 0x6c65746e, 0x49656e69} // the last leaf, and "GenuineIntel"
 	case question{1, 0}:
 		// Haswell. SSE3 to SSE4.2, FMA, CX16, MOVBE, POPCNT, XSAVE, AVX and F16C; x87, CX8, CMOV, MMX, FXSR, SSE and SSE2.
-		return [4]uint64{0x306c0, 0x10800, 0x3cd83201, 0x07808101}
+		return [4]uint64{0x306c0, 0x10800, 0x3cd83201 | pclmulqdq, 0x07808101}
 	case question{2, 0}:
 		return [4]uint64{0xff01} // see leaf 4
 	case question{4, 0}:
@@ -77,9 +88,11 @@ func cpuid(leaf, subleaf uint32) [4]uint64 {
 	case question{4, 3}:
 		return cache(3, unified, 32<<20)
 	case question{7, 0}:
-		return [4]uint64{0, 0x128} // BMI1, AVX2 and BMI2
+		return [4]uint64{0, 0x128 | fsgsbase} // BMI1, AVX2 and BMI2
 	case question{0xd, 0}:
 		return [4]uint64{x87Part | lowerPart | upperPart, upperOffset + 256, upperOffset + 256}
+	case question{0xd, 1}:
+		return [4]uint64{xsaveopt}
 	case question{0xd, 2}:
 		return [4]uint64{256, upperOffset}
 	case question{0x8000_0000, 0}:

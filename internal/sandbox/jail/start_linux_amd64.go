@@ -34,6 +34,7 @@ type Program struct {
 	offsets           []uint64
 	translationOffset uint64
 	fileBytes         uint64
+	isJulia           bool // see [cpuid]
 
 	slowSetup, fastSetup []call // see twins_linux_amd64.go
 }
@@ -95,6 +96,7 @@ func (prog *Program) ForChecking() (*Program, error) {
 
 func (prog *Program) layOut() (*Program, error) {
 	img := prog.image
+	prog.isJulia = img.MayGenerate && img.HasLibrary(image.JuliaLibrary)
 	for _, s := range img.Writable {
 		offset := placeInFile(s.Span, prog.fileBytes)
 		prog.offsets, prog.fileBytes = append(prog.offsets, offset), offset+s.Size
@@ -282,12 +284,16 @@ func (p *Process) fill() {
 }
 
 // Empty frees all of the program's memory. The process keeps the copies of its code.
-func (p *Process) Empty() { p.release(stretch{setupBytes, p.program.translationOffset}) }
+func (p *Process) Empty() {
+	p.unseal(anySeal)
+	p.release(stretch{setupBytes, p.program.translationOffset})
+}
 
 // Renew gives a process that is empty the memory with which it started. Its caller must set all its registers.
 func (p *Process) Renew() {
 	p.fill()
-	p.Alarm, p.translator, p.age = 0, nil, min(p.age, freeTicks)
+	p.StopTranslating()
+	p.Alarm, p.age = 0, min(p.age, freeTicks)
 }
 
 // startTwin starts a process of the host's, and has it run the setup code.

@@ -17,12 +17,26 @@ func (p *Process) Translate(tallied bool) *image.Translator {
 		img := p.program.image
 		p.copies = image.NewTranslator(img, p, p.memory[p.program.translationOffset:][:img.Translation.Size], tallied)
 	}
-	p.translator = p.copies
+	p.translator, p.detourEnd = p.copies, 0
 	return p.translator
 }
 
 // StopTranslating makes the process run its own code again. It must not have stopped for its alarm.
-func (p *Process) StopTranslating() { p.translator = nil }
+func (p *Process) StopTranslating() { p.translator, p.detourEnd = nil, 0 }
+
+// beginDetour is for generated code that may not run in place. It counts nothing, and the process keeps its alarm.
+func (p *Process) beginDetour() {
+	p.Translate(false).Allow(image.NeverReached)
+	p.detourEnd = p.age + 1
+	p.enterCopy()
+}
+
+// endDetour waits for a tick, so that a program which keeps coming back to such code does not spend its time on faults.
+func (p *Process) endDetour() {
+	if p.detourEnd != 0 && p.age >= p.detourEnd && !p.program.image.Translation.Holds(p.Regs.Rip, 1) {
+		p.StopTranslating()
+	}
+}
 
 // CopiedBytes returns the size of the copies of its code.
 func (p *Process) CopiedBytes() uint64 {
@@ -64,9 +78,13 @@ func (p *Process) trapped() (Stop, error) {
 	if p.translator == nil || !p.program.image.Translation.Holds(r.Rip, 1) {
 		return Trap, nil
 	}
+	p.limitSeals()
 	switch p.translator.AfterTrap(image.Trapped{Rip: &r.Rip, Rax: &r.Rax, Rcx: &r.Rcx, Rdx: &r.Rdx, Eflags: &r.Eflags}) {
 	case image.Spent:
 		return Counted, nil
+	case image.Asks:
+		p.emulate(p.translator.Substitute(r.Rip))
+		p.enterCopy()
 	case image.Refused:
 		return 0, unsure(p.translator.Refusal(r.Rip))
 	case image.Crashed:

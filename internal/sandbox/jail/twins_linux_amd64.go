@@ -67,6 +67,15 @@ func nextSuspect(code []byte, at int) int {
 	return at
 }
 
+func holdsCounterRead(page []byte) bool {
+	for i := nextSuspect(page, 0); i < len(page); i = nextSuspect(page, i+1) {
+		if mayReadCounter(page[i:]) {
+			return true
+		}
+	}
+	return false
+}
+
 // fastSpans yields the runs of a segment's pages that the fast twin may execute.
 func fastSpans(s image.Segment) iter.Seq[image.Span] {
 	return func(yield func(image.Span) bool) {

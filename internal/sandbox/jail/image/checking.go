@@ -14,7 +14,7 @@ import (
 //   - An instruction that pinning should have replaced, or that shows the host's segments or flags.
 //   - A test of a flag that the manuals leave undefined. The copies keep track of those, and of the x87's (x87codes.go).
 //   - A use of the usual translator's memory. This translator lies elsewhere, so that faults.
-//   - Code in writable memory, other than a trampoline's. An instruction that overwrites itself goes on until the next interrupt, but its copy does not notice.
+//   - Code on the stack, other than a trampoline's. An instruction that overwrites itself goes on until the next interrupt, but its copy does not notice.
 //   - A crash in an instruction that is not the program's own, byte for byte.
 
 // checkingAddr is between the heap and the stack. A program that touches it crashes on every worker.
@@ -213,7 +213,7 @@ func (img *Image) hazardOf(i instruction) string {
 	case (i.flow() == byIndirectJump || i.flow() == byIndirectCall) && i.modRMAt-1 > mostPrefixes:
 		return "a jump with too many prefixes"
 	}
-	if Find(img.Writable, i.addr) >= 0 && !i.suitsTrampoline() {
+	if Find(img.Writable, i.addr) >= 0 && !img.IsGenerated(i.addr) && !i.suitsTrampoline() {
 		return "code that it can change"
 	}
 	return ""
@@ -297,6 +297,10 @@ func (t *Translator) VouchesForCrash(addr uint64) bool {
 		return true
 	}
 	origin := t.Origin(addr)
+	// Processors fetch more or less of an illegal instruction, and so may meet a page that cannot run. Its copy never does.
+	if t.img.IsGenerated(origin) && PageOf(origin) != PageOf(origin+longestInstruction) {
+		return false
+	}
 	code, _ := t.codeFrom(origin)
 	i := instructionAt(origin, code)
 	_, relative := i.relativeOperand()

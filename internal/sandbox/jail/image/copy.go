@@ -38,13 +38,17 @@ func (t *Translator) translate(addr uint64) uint32 {
 		if _, copied := t.blocks[addr]; t.offset() > first && (copied || !fixed || t.offset()-first > maxRunBytes) {
 			r.jumpTo(jump, addr)
 			break
+		} else if !copied {
+			t.blocks[addr] = t.offset()
 		}
-		t.blocks[addr] = t.offset()
-		if i := instructionAt(addr, code); fixed {
-			addr, more = r.block(blockFrom(i))
-		} else {
+		switch i := instructionAt(addr, code); {
+		case t.img.IsGenerated(addr):
+			addr, more = r.generatedBlock(addr)
+		case fixed:
+			addr, more = r.block(blockFrom(i), nil)
+		default:
 			r.checkUnchanged(i)
-			addr, more = r.block([]instruction{i})
+			addr, more = r.block([]instruction{i}, nil)
 		}
 	}
 	for _, e := range r.pending {
@@ -90,7 +94,6 @@ func (r *run) exitUnlessZero(kind exitKind, target uint64) {
 // checkUnchanged begins the copy of an instruction that the program could overwrite. It
 // starts with a jump that goes nowhere, and can be led to a newer copy.
 func (r *run) checkUnchanged(i instruction) {
-	const longestInstruction = 15
 	r.out.emit(jump).word(0)
 	r.own(store64, rcx, savedRCXAt, 0)
 	for n, b := range i.code[:cmp.Or(i.length, min(len(i.code), longestInstruction))] {
@@ -101,7 +104,8 @@ func (r *run) checkUnchanged(i instruction) {
 }
 
 // block copies one block, and returns the address of the next if the run should go on with it.
-func (r *run) block(block []instruction) (next uint64, more bool) {
+// A remedy, unless it is nil, takes the place of its last instruction.
+func (r *run) block(block []instruction, remedy *remedy) (next uint64, more bool) {
 	first, last := block[0], block[len(block)-1]
 	if r.order = append(r.order, first.addr); r.tallied {
 		r.addKeepingFlags(talliesAt+8*(len(r.order)-1), 1)
@@ -126,7 +130,10 @@ func (r *run) block(block []instruction) (next uint64, more bool) {
 			r.own("\x48\x81", 5, leftAt, 4).word(count) // subq $count, left
 			r.exitBy("\x0f\x88", toStop, i.addr)        // js
 		}
-		if r.isChecking() {
+		if remedy != nil && n == len(block)-1 {
+			r.replace(i, remedy)
+			break
+		} else if r.isChecking() {
 			r.check(i, n == len(block)-1)
 		}
 		r.instruction(i)
@@ -227,14 +234,21 @@ func (i instruction) relativeOperand() (addr uint64, ok bool) {
 
 // plain copies an instruction that goes on to the next.
 func (r *run) plain(i instruction) {
+	r.withOperandInReach(i, func(i instruction) {
+		if _, relative := i.relativeOperand(); relative {
+			r.standsFor(i.addr).emit(string(i.code[:i.modRMAt])).operands(i, i.reg())
+		} else {
+			r.standsFor(i.addr).emit(string(i.code[:i.length]))
+		}
+	})
+}
+
+// withOperandInReach has an instruction written, or else another that does the same from where the copies are.
+func (r *run) withOperandInReach(i instruction, write func(instruction)) {
 	const reach = 1<<31 - translationBytes
 	operand, relative := i.relativeOperand()
-	if !relative {
-		r.standsFor(i.addr).emit(string(i.code[:i.length]))
-		return
-	}
-	if distance := int64(operand - r.base); max(distance, -distance) < reach {
-		r.standsFor(i.addr).emit(string(i.code[:i.modRMAt])).operands(i, i.reg())
+	if distance := int64(operand - r.base); !relative || max(distance, -distance) < reach {
+		write(i)
 		return
 	}
 	// The operand is too far away, so a register that the instruction does not use holds its address.
@@ -252,7 +266,7 @@ func (r *run) plain(i instruction) {
 		head[opcodeAt-min(int(i.table), 2)-1] &^= 1
 	}
 	r.own(store64, base, savedRDXAt, 0).emit(string([]byte{0x48, 0xb8 | base})).quad(operand) // mov $operand, %base
-	r.standsFor(i.addr).emit(string(append(head, withByteOffset|i.reg()<<3|base, 0))).emit(string(i.code[i.modRMAt+5 : i.length]))
+	write(instructionAt(i.addr, append(append(head, withByteOffset|i.reg()<<3|base, 0), i.code[i.modRMAt+5:i.length]...)))
 	r.own(load64, base, savedRDXAt, 0)
 }
 

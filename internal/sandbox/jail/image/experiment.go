@@ -23,7 +23,7 @@ const (
 	// HostProcessor rewrites only what threads need. A state does not hold all the registers that the
 	// program may then use, so the job must be one step.
 	HostProcessor Experiment = "processor"
-	// Capturing lets the heap hold code, so that a trial can load a library that nobody has yet heard of.
+	// Capturing runs the code in the heap as it is, since a trial loads there each library that nobody has yet heard of.
 	Capturing Experiment = "capture"
 )
 

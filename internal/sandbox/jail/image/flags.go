@@ -100,10 +100,10 @@ func mayReadFlagsIn(code []byte, at int) bool {
 	return mayReadFlags(uint64(at), func(at uint64) []byte { return code[min(at, uint64(len(code))):] })
 }
 
-// MayReadFlags is [mayReadFlags] for the image's code. A program that leaves that code stops, as at a hlt.
-func (img *Image) MayReadFlags(addr uint64) bool {
+// MayReadFlags is [mayReadFlags] for a process's code. A program that leaves that code stops, as at a hlt.
+func (c Code) MayReadFlags(addr uint64) bool {
 	return mayReadFlags(addr, func(addr uint64) []byte {
-		if code := img.Constant(addr); len(code) > 0 {
+		if code := c.at(addr); len(code) > 0 {
 			return code
 		}
 		return []byte{hlt}
@@ -200,16 +200,16 @@ func lastStop(block []instruction) int {
 
 // MayReadX87Codes reports whether the code from this address on may read the x87's condition codes before it sets them.
 // glibc's expl does, two jumps after it has set them. No code keeps them across a call, or far.
-func (img *Image) MayReadX87Codes(addr uint64) bool {
+func (c Code) MayReadX87Codes(addr uint64) bool {
 	const mostInstructions = 256
 	reached := []uint64{addr}
 	reach := func(addr uint64) {
-		if !slices.Contains(reached, addr) && !img.isOurs(addr) {
+		if !slices.Contains(reached, addr) && !c.Image.isOurs(addr) {
 			reached = append(reached, addr)
 		}
 	}
 	for n := 0; n < min(len(reached), mostInstructions); n++ {
-		i := instructionAt(reached[n], img.Constant(reached[n]))
+		i := instructionAt(reached[n], c.at(reached[n]))
 		target, _ := i.target()
 		switch flow := i.flow(); {
 		case readsX87Codes(i.decoded):

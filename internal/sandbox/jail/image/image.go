@@ -53,6 +53,19 @@ func (s Span) Holds(addr, n uint64) bool {
 	return addr >= s.Addr && n <= s.Size && addr-s.Addr <= s.Size-n
 }
 
+// Union returns, in order and apart, all that some spans hold. It reorders them.
+func Union(spans []Span) (joined []Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Addr, b.Addr) })
+	for _, s := range spans {
+		if n := len(joined) - 1; n >= 0 && s.Addr <= joined[n].End() {
+			joined[n].Size = max(joined[n].Size, s.End()-joined[n].Addr)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
 // RoundUp rounds n up to whole pages.
 func RoundUp(n uint64) uint64 { return (n + PageBytes - 1) &^ (PageBytes - 1) }
 
@@ -105,7 +118,10 @@ type Image struct {
 	// Experiment is empty in a cluster.
 	Experiment Experiment
 
-	// Translation is the memory of a [Translator], which is no part of any state. It is empty unless the image has asked for meters.
+	// IsPaced says that meters or counts of instructions end its steps, and MayGenerate that it may put code in its heap.
+	IsPaced, MayGenerate bool
+
+	// Translation is the memory of a [Translator], which is no part of any state. It is empty unless one of those two needs it.
 	Translation Span
 	// Vacated is where that usually is, in an image that is [Image.ForChecking].
 	Vacated Span
@@ -200,7 +216,7 @@ func (img *Image) addHeapAndStack() error {
 	for _, o := range img.Libraries {
 		codeOnStack = codeOnStack || o.codeOnStack
 	}
-	img.Writable = append(img.Writable, Segment{Span: img.Heap, Executable: img.Experiment == Capturing}, Segment{Span: img.Stack, Executable: codeOnStack})
+	img.Writable = append(img.Writable, Segment{Span: img.Heap}, Segment{Span: img.Stack, Executable: codeOnStack})
 	return nil
 }
 

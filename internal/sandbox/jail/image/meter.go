@@ -43,9 +43,8 @@ func (img *Image) AddMeters(meters []Meter) error {
 	if len(meters) > MaxMeters || slices.ContainsFunc(meters, func(m Meter) bool { return m.Weight > MaxWeight }) {
 		return errors.New("its meters are too many or too heavy")
 	}
-	img.meters, img.Translation = slices.Clone(meters), Span{translationAddr, translationBytes}
-	img.taken = append(img.taken, img.Translation)
-	slices.SortFunc(img.taken, func(a, b Span) int { return cmp.Compare(a.Addr, b.Addr) })
+	img.meters, img.IsPaced = slices.Clone(meters), true
+	img.makeRoomForCopies()
 	return nil
 }
 

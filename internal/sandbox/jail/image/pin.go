@@ -96,10 +96,7 @@ func (img *Image) pin() error {
 func (img *Image) apply(index int, i instruction) {
 	s := &img.sites[index]
 	write := func(a *assembler) {
-		if a.hasEstimates = img.hasEstimates; s.inexact && !(img.hasEstimates && (s.remedy == rcpps || s.remedy == rsqrtps)) {
-			a.absolute("\xc7", 0, ReplacedAddr).word(uint32(index + 1)) // movl $number, replaced
-		}
-		s.stub(a, i)
+		img.writeStub(a, s.remedy, i, index)
 		a.emit(jump).relative(i.end(), 0)
 	}
 	if s.remedy == clockCall || s.remedy == yieldCall {
@@ -124,6 +121,14 @@ func (img *Image) apply(index int, i instruction) {
 	}
 }
 
+// writeStub takes the index of a site. Those from maxSites on stand for the remedies of generated code.
+func (img *Image) writeStub(a *assembler, r *remedy, i instruction, index int) {
+	if a.hasEstimates = img.hasEstimates; r.inexact && !(img.hasEstimates && (r == rcpps || r == rsqrtps)) {
+		a.absolute("\xc7", 0, ReplacedAddr).word(uint32(index + 1)) // movl $number, replaced
+	}
+	r.stub(a, i)
+}
+
 // isOurs reports whether an address is in the code that the jail runs in place of a pinned instruction.
 // No step may end there, because what depends on the processor may not have been cleared yet.
 func (img *Image) isOurs(addr uint64) bool { return addr < lowestAddr || Find(img.pinStubs, addr) >= 0 }
@@ -146,7 +151,9 @@ func (img *Image) Fault(addr uint64) (detour uint64, reason string) {
 // Replaced describes the last instruction that ran with another result than the processor
 // might have given. Its argument is the number at [ReplacedAddr].
 func (img *Image) Replaced(number uint32) (name, place string, ok bool) {
-	if uint64(number-1) >= uint64(len(img.sites)) {
+	if n := number - 1 - maxSites; n < uint32(len(replacedInCopies)) {
+		return replacedInCopies[n].name, "code that it had generated", true
+	} else if uint64(number-1) >= uint64(len(img.sites)) {
 		return "", "", false
 	}
 	return img.sites[number-1].name, img.Locate(img.sites[number-1].addr), true

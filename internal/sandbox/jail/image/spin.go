@@ -16,7 +16,7 @@ const shortJump = 0xeb
 // It takes no more risk than it must of changing a table that lies between functions.
 func (s stretch) turnRemedy(d decoded, at int, usesFutex bool) *remedy {
 	switch code := s.code[:s.size]; {
-	case d.table == 0 && d.opcode == 0x90 && d.length == 2 && code[at] == 0xf3 && areFlagsDead(code, at+d.length):
+	case isPause(d, code, at):
 		return pause
 	case !s.isFunction:
 	case usesFutex && string(code[at:at+d.length]) == syscall && !mayReadFlagsIn(code, at+d.length):
@@ -26,6 +26,11 @@ func (s stretch) turnRemedy(d decoded, at int, usesFutex bool) *remedy {
 		return spinRemedy(instructionAt(s.addr+uint64(first), bytes.Clone(code[first:at])))
 	}
 	return nil
+}
+
+// isPause is true only of one at which a turn may end.
+func isPause(d decoded, code []byte, at int) bool {
+	return d.table == 0 && d.opcode == 0x90 && d.length == 2 && code[at] == 0xf3 && areFlagsDead(code, at+d.length)
 }
 
 // loadsFutexNumber is true of `mov $futex, %register`, which comes before a function's calls of futex.

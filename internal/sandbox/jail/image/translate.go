@@ -18,18 +18,19 @@ import (
 // The process can write to some of the translator's memory, so nothing that is read from there is trusted.
 type Translator struct {
 	img     *Image
-	process Memory
+	process Sealer
 	memory  []byte // the image's Translation, as the process has it
 	base    uint64 // its address
 	// tallied says whether each block also counts its own runs.
 	tallied bool
 
-	out     assembler         // the code that has not been copied to memory yet
-	blocks  map[uint64]uint32 // the offset of each block's copy, by its address
-	order   []uint64          // the addresses of those, in the order of their tallies
-	buckets map[uint16]uint32 // what the table of indirect targets should hold
-	exits   map[uint32]exit   // by the offset after their trap
-	origins []origin          // in order of offset
+	out     assembler           // the code that has not been copied to memory yet
+	blocks  map[uint64]uint32   // the offset of each block's copy, by its address
+	order   []uint64            // the addresses of those, in the order of their tallies
+	buckets map[uint16]uint32   // what the table of indirect targets should hold
+	exits   map[uint32]exit     // by the offset after their trap
+	origins []origin            // in order of offset
+	doors   map[uint64][]uint32 // by the page of generated code that their copies were made from
 }
 
 // An exit is a trap in the copies.
@@ -51,6 +52,8 @@ const (
 	// toStop and toStopKeepingFlags are for a count that has run out.
 	toStop
 	toStopKeepingFlags
+	// toAnswer is for generated code that asks about the processor.
+	toAnswer
 	// toRefuse is for a checking translation.
 	toRefuse
 )
@@ -59,6 +62,8 @@ const (
 type origin struct {
 	offset uint32
 	addr   uint64
+	// isStub says that they all stand for one instruction.
+	isStub bool
 }
 
 // The translator's memory is near enough to the libraries for a copy to reach their data. These are offsets in it.
@@ -84,7 +89,7 @@ func (img *Image) TranslatorsData() []Span {
 }
 
 // NewTranslator takes the memory of a process's [Image.Translation].
-func NewTranslator(img *Image, process Memory, memory []byte, tallied bool) *Translator {
+func NewTranslator(img *Image, process Sealer, memory []byte, tallied bool) *Translator {
 	t := &Translator{img: img, process: process, memory: memory, base: img.Translation.Addr, tallied: tallied}
 	t.Forget()
 	return t
@@ -94,7 +99,7 @@ func NewTranslator(img *Image, process Memory, memory []byte, tallied bool) *Tra
 func (t *Translator) Forget() {
 	clear(t.memory[tableAt : talliesAt+8*len(t.order)])
 	t.blocks, t.buckets, t.exits, t.order, t.origins = map[uint64]uint32{}, map[uint16]uint32{}, map[uint32]exit{}, nil, nil
-	t.out = assembler{addr: t.base + codeAt}
+	t.out, t.doors = assembler{addr: t.base + codeAt}, map[uint64][]uint32{}
 	// An indirect jump comes here if the table does not lead to its target, which is in %rax.
 	t.out.emit(trap)
 	t.flush()
@@ -162,6 +167,8 @@ const (
 	Spent
 	// Crashed is for a jump to no address, or for a trap that is not the translator's.
 	Crashed
+	// Asks is for an instruction that the parent must answer. See [Translator.Substitute].
+	Asks
 	// Refused is for something that may not be the same on every machine. See checking.go.
 	Refused
 )
@@ -186,6 +193,9 @@ func (t *Translator) AfterTrap(r Trapped) Outcome {
 	case e.kind == toRefuse, e.kind == toStopKeepingFlags && t.keepsUndefinedFlag():
 		*r.Rip = e.target
 		return Refused
+	case e.kind == toAnswer:
+		*r.Rip = e.target
+		return Asks
 	case e.kind == toStop:
 		*r.Rip, *r.Eflags = e.target, *r.Eflags&^ArithmeticFlags
 		return Spent
@@ -201,8 +211,8 @@ func (t *Translator) AfterTrap(r Trapped) Outcome {
 		// Other copies lead to the first copy of this code, so that one leads on to the newest.
 		first := t.blocks[e.target]
 		*r.Rip = t.base + uint64(t.translate(e.target))
+		copy(t.memory[first:], jump)
 		t.link(first+uint32(len(jump)), *r.Rip)
-		t.blocks[e.target] = first
 	}
 	return GoesOn
 }
@@ -229,20 +239,26 @@ func (t *Translator) Origin(addr uint64) uint64 {
 	n := sort.Search(len(t.origins), func(n int) bool { return t.origins[n].offset > offset })
 	if n == 0 || !t.img.Translation.Holds(addr, 1) {
 		return addr
+	} else if t.origins[n-1].isStub {
+		return t.origins[n-1].addr
 	}
 	return t.origins[n-1].addr + uint64(offset-t.origins[n-1].offset)
 }
 
 // standsFor notes that the next instruction does what the program's at addr does.
 func (t *Translator) standsFor(addr uint64) *assembler {
-	if n := len(t.origins); n == 0 || t.origins[n-1].addr+uint64(t.offset()-t.origins[n-1].offset) != addr {
-		t.origins = append(t.origins, origin{t.offset(), addr})
+	if n := len(t.origins); n == 0 || t.origins[n-1].isStub || t.origins[n-1].addr+uint64(t.offset()-t.origins[n-1].offset) != addr {
+		t.origins = append(t.origins, origin{offset: t.offset(), addr: addr})
 	}
 	return &t.out
 }
 
 // codeFrom returns what the process would run at an address. It is fixed unless the program can write to it.
 func (t *Translator) codeFrom(addr uint64) (code []byte, fixed bool) {
+	if t.img.IsGenerated(addr) {
+		page, at := t.generatedAt(addr)
+		return page[at:], true
+	}
 	if n := Find(t.img.Writable, addr); n >= 0 && t.img.Writable[n].Executable {
 		code, _ = t.process.Memory(addr, t.img.Writable[n].End()-addr)
 		return code, false

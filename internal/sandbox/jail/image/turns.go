@@ -1,7 +1,6 @@
 package image
 
 import (
-	"bytes"
 	_ "embed"
 	"encoding/binary"
 	"unsafe"
@@ -46,11 +45,6 @@ const (
 
 // IsSwitching reports whether an address is in that routine.
 func IsSwitching(addr uint64) bool { return addr-switchPageAddr < PageBytes }
-
-// IsCall reports whether the instruction at an address makes a system call.
-func (img *Image) IsCall(addr uint64) bool {
-	return bytes.HasPrefix(img.Constant(addr), []byte(syscall))
-}
 
 // A Context is laid out as the routine has it.
 type Context struct {
@@ -121,11 +115,15 @@ func spinRemedy(first instruction) *remedy {
 const yieldNumber, futexNumber = 24, 202
 
 // endTurn lets the other threads run, and then goes on at an address. The flags must be dead there.
-// It sets them all, since a context may hold none that an instruction has left undefined.
 func (a *assembler) endTurn(resume uint64) {
+	a.prepareSwitch(resume)
+	a.absolute("\xff", 4, switchPageAddr) // jmp *pointer
+}
+
+// prepareSwitch sets all the flags, since a context may hold none that an instruction has left undefined.
+func (a *assembler) prepareSwitch(resume uint64) {
 	a.emit("\x39\xc0") // cmp %eax, %eax
 	a.absolute("\xc7", 0, ResumeAddr).word(uint32(resume)).absolute("\xc7", 0, ResumeAddr+4).word(uint32(resume >> 32))
-	a.absolute("\xff", 4, switchPageAddr) // jmp *pointer
 }
 
 // yieldNowAndThen is for a thread that watches the clock while it waits for another. It changes what a system call does.

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -36,6 +37,8 @@ type addressSpace struct {
 	Closed []image.Span
 	// ReadOnly are those that it has asked never to write to. Kept is shared memory with no file, which MADV_DONTNEED does not clear.
 	ReadOnly, Kept []image.Span
+	// Runnable are the parts of its heap that it has asked to execute. See runnable.go.
+	Runnable []image.Span
 
 	// forbidden is what [addressSpace.forbiddenPages] last returned, unless the tables may have changed since.
 	forbidden     []image.Span
@@ -57,7 +60,7 @@ func (mm *addressSpace) isSound() bool {
 		return false
 	}
 	img, heap := mm.image, mm.image.Heap
-	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
+	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || !mm.soundRunnable() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
 		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) || !soundPages(mm.Unknown, img) ||
 		slices.ContainsFunc(slices.Concat(mm.Closed, mm.Unknown), func(s image.Span) bool { return mayHoldCode(img, s) }) {
 		return false
@@ -79,8 +82,11 @@ func (mm *addressSpace) brk(wanted uint64) uint64 {
 	}
 	if wanted >= mm.image.Heap.Addr && wanted <= limit {
 		if wanted < mm.Break {
-			mm.memory.Clear(image.Span{Addr: wanted, Size: mm.Break - wanted})
 			freed := image.Span{Addr: image.RoundUp(wanted), Size: image.RoundUp(mm.Break) - image.RoundUp(wanted)}
+			if mm.markRunnable(freed, false) != nil {
+				return mm.Break
+			}
+			mm.memory.Clear(image.Span{Addr: wanted, Size: mm.Break - wanted})
 			mm.Closed, mm.ReadOnly = marked(mm.Closed, freed, false), marked(mm.ReadOnly, freed, false)
 		}
 		mm.Break = wanted
@@ -130,7 +136,7 @@ func (mm *addressSpace) mremap(addr, size, newSize, flags uint64) (uint64, error
 		return addr, mm.munmap(addr+newSize, size-newSize)
 	case mm.isFree(more): // or else an array that realloc grows bit by bit would be copied for each page
 		mm.Kept = marked(mm.Kept, more, overlaps(mm.Kept, old))
-		return addr, mm.occupy(more)
+		return addr, cmp.Or(mm.occupy(more), mm.markRunnable(more, overlaps(mm.Runnable, old)))
 	case uint32(flags) != mayMove:
 		return 0, noMemory
 	}
@@ -142,7 +148,7 @@ func (mm *addressSpace) mremap(addr, size, newSize, flags uint64) (uint64, error
 	to, _ := mm.memory.Memory(newAddr, size)
 	copy(to, from)
 	mm.Kept = marked(mm.Kept, image.Span{Addr: newAddr, Size: newSize}, overlaps(mm.Kept, old))
-	return newAddr, mm.munmap(addr, size)
+	return newAddr, cmp.Or(mm.markRunnable(image.Span{Addr: newAddr, Size: newSize}, overlaps(mm.Runnable, old)), mm.munmap(addr, size))
 }
 
 // isFree reports whether a span lies in the heap, and neither brk nor mmap has given any of it out.
@@ -201,7 +207,7 @@ func (mm *addressSpace) munmap(addr, size uint64) error {
 	}
 	freed := image.Span{Addr: addr, Size: image.RoundUp(size)}
 	mapped, fromFiles := without(mm.Mapped, freed), without(mm.FromFiles, freed)
-	if len(mapped) > maxMapped || len(fromFiles) > maxDescriptors {
+	if len(mapped) > maxMapped || len(fromFiles) > maxDescriptors || mm.markRunnable(freed, false) != nil {
 		return noMemory
 	}
 	if err := mm.unshare(freed); err != nil {

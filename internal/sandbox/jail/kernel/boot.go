@@ -34,6 +34,9 @@ func Variables(tree *home.Tree) []string {
 	if labs := tree.JobsSession().Machine; tree.LacksOpenMP && labs != nil && labs.StackSize != "" {
 		all = append(all, home.StackVariable+"="+labs.StackSize)
 	}
+	if runsJulia(tree) {
+		all = append(all, oneJuliaThread)
+	}
 	if tree.Began != 0 {
 		all = append(all, "PWD="+tree.Folder)
 	}

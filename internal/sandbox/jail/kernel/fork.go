@@ -101,7 +101,7 @@ func (p *Process) copyMemory(l *Lane) (*addressSpace, error) {
 	}
 	other := *mm
 	other.memory, other.Shared, other.Loaded = memory, slices.Clone(mm.Shared), slices.Clone(mm.Loaded)
-	for _, spans := range []*[]image.Span{&other.Mapped, &other.WereWritable, &other.Unknown, &other.FromFiles, &other.Closed, &other.ReadOnly, &other.Kept} {
+	for _, spans := range []*[]image.Span{&other.Mapped, &other.WereWritable, &other.Unknown, &other.FromFiles, &other.Closed, &other.ReadOnly, &other.Kept, &other.Runnable} {
 		*spans = slices.Clone(*spans)
 	}
 	for _, s := range mm.image.Writable {

@@ -112,7 +112,7 @@ func (p *Process) putTimeLeft(addr, until uint64, unit time.Duration) {
 
 // deliverSignals has the running thread handle all that it does not block.
 func (p *Process) deliverSignals(r *jail.Registers) error {
-	for t := p.group.running; len(t.Pending)+len(p.Pending) > 0 && !p.hasEnded && !p.hasLent && !t.ended && !p.mm.image.MayReadFlags(r.Rip); {
+	for t := p.group.running; len(t.Pending)+len(p.Pending) > 0 && !p.hasEnded && !p.hasLent && !t.ended && !p.mm.code().MayReadFlags(r.Rip); {
 		s, ok := p.nextSignal(^t.BlockedSignals)
 		if !ok {
 			break
@@ -129,7 +129,7 @@ func (p *Process) deliverAtCheck(r *jail.Registers) error {
 		return err
 	}
 	c := p.group.contextOf(p.group.running)
-	if p.group.running.Wait != nil || p.mm.image.IsCall(c.Rip) { // a call finds the signal by itself
+	if p.group.running.Wait != nil || p.mm.code().IsCall(c.Rip) { // a call finds the signal by itself
 		return nil
 	}
 	switching := *r
@@ -202,7 +202,7 @@ func (p *Process) returnFromHandler(r *jail.Registers) error {
 
 // mayJumpTo refuses all but the program's code. What happens at another address can depend on the host.
 func (mm *addressSpace) mayJumpTo(addr uint64) error {
-	if i := image.Find(mm.image.Writable, addr); len(mm.image.Constant(addr)) == 0 && (i < 0 || !mm.image.Writable[i].Executable) {
+	if i := image.Find(mm.image.Writable, addr); !mm.code().Holds(addr) && (i < 0 || !mm.image.Writable[i].Executable) {
 		return failure("it crashed: a signal's handler, or the place to which that returned, is not in its code")
 	}
 	return nil

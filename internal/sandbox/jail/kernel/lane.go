@@ -374,14 +374,14 @@ func (j *Job) Interrupt(tooLong bool) error {
 }
 
 func (l *Lane) interrupt(r *jail.Registers, tooLong bool) error {
-	p, img := l.running, l.running.mm.image
+	p, code := l.running, l.running.mm.code()
 	// A switch of threads loses these, so it must wait for another step.
-	if len(img.Constant(r.Rip)) == 0 || image.IsSwitching(r.Rip) || img.MayReadFlags(r.Rip) || img.MayReadX87Codes(r.Rip) {
+	if !code.Holds(r.Rip) || image.IsSwitching(r.Rip) || code.MayReadFlags(r.Rip) || code.MayReadX87Codes(r.Rip) {
 		return nil
 	}
 	if err := p.group.findRunning(); err != nil {
 		return err
-	} else if !img.IsCall(r.Rip) { // or the signal would not interrupt a call that the thread is about to make again
+	} else if !code.IsCall(r.Rip) { // or the signal would not interrupt a call that the thread is about to make again
 		if err := cmp.Or(p.deliverSignals(r), l.job.checkMemory(0)); err != nil {
 			return answerForHome(err)
 		}

@@ -51,7 +51,7 @@ func marked(spans []image.Span, span image.Span, with bool) []image.Span {
 
 const mayWritePage = 2
 
-// mprotect heeds whether the pages may be touched at all, as a thread's guard may not, and whether they may be written.
+// mprotect heeds whether the pages may be touched at all, as a thread's guard may not, and whether they may be written or run.
 func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 	if addr%image.PageBytes != 0 {
 		return invalid
@@ -66,6 +66,9 @@ func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 	for _, s := range mm.image.Writable {
 		from, to := max(addr, s.Addr), min(addr+image.RoundUp(size), s.End())
 		if span := (image.Span{Addr: from, Size: to - from}); from < to && protectable(mm.image, span) {
+			if err := mm.markRunnable(span, protection&mayRunPage != 0); err != nil {
+				return err
+			}
 			isClosed := protection == 0 && !mayHoldCode(mm.image, span)
 			mm.Closed = marked(mm.Closed, span, isClosed)
 			mm.ReadOnly = marked(mm.ReadOnly, span, !isClosed && protection&mayWritePage == 0)
@@ -82,7 +85,7 @@ func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 
 // Protection returns the pages that the host must keep the process from.
 func (p *Process) Protection() jail.Protection {
-	return jail.Protection{Forbidden: p.mm.forbiddenPages(), ReadOnly: p.mm.ReadOnly}
+	return jail.Protection{Forbidden: p.mm.forbiddenPages(), ReadOnly: p.mm.ReadOnly, Runnable: p.mm.Runnable}
 }
 
 // forbiddenPages returns the whole pages that the program may not touch, in order and apart.
@@ -105,15 +108,8 @@ func (mm *addressSpace) forbiddenPages() []image.Span {
 	if stack := mm.image.Stack; mm.StackBytes < stack.Size {
 		spans = append(spans, image.Span{Addr: stack.Addr, Size: stack.Size - mm.StackBytes})
 	}
-	slices.SortFunc(spans, byAddress)
-	mm.forbidden = []image.Span{}
-	for _, s := range spans {
-		if n := len(mm.forbidden); n > 0 && s.Addr <= mm.forbidden[n-1].End() {
-			mm.forbidden[n-1].Size = max(mm.forbidden[n-1].Size, s.End()-mm.forbidden[n-1].Addr)
-		} else if n < maxForbidden {
-			mm.forbidden = append(mm.forbidden, s)
-		}
-	}
+	spans = image.Union(spans)
+	mm.forbidden = append([]image.Span{}, spans[:min(len(spans), maxForbidden)]...)
 	return mm.forbidden
 }
 
@@ -121,7 +117,9 @@ func (mm *addressSpace) forbiddenPages() []image.Span {
 // not look at the address that was touched, since processors differ in which one they report.
 func (p *Process) ExplainCrash(crash *jail.Failure, stackPointer uint64) error {
 	const redZone = 128
-	if tg := p.group; tg.findRunning() == nil && tg.running.Guard != 0 && stackPointer-redZone < tg.running.Guard+image.PageBytes {
+	if refusal := p.refusalOfRuntime(); refusal != "" {
+		return failure("%v; %s", crash, refusal)
+	} else if tg := p.group; tg.findRunning() == nil && tg.running.Guard != 0 && stackPointer-redZone < tg.running.Guard+image.PageBytes {
 		return threadOverflow()
 	} else if len(p.mm.Unknown) > 0 {
 		return failure("%v, most likely because %s", crash, usedUnknownPage)

@@ -122,7 +122,7 @@ func (tg *threadGroup) switchThreads(r *jail.Registers) error {
 
 // dropFlags is for registers that are about to be kept. Some of the arithmetic flags may be undefined, and differ between processors.
 func (mm *addressSpace) dropFlags(r *jail.Registers) error {
-	if mm.image.MayReadFlags(r.Rip) {
+	if mm.code().MayReadFlags(r.Rip) {
 		return failure("it may read the processor's flags after a system call, at %s, and they are lost when threads switch: run it with one thread", mm.image.Locate(r.Rip))
 	}
 	r.Eflags &^= image.ArithmeticFlags

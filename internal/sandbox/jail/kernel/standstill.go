@@ -56,7 +56,7 @@ func (l *Lane) TryAgain() {
 
 // MayBeSaved is false at a call after which the program may read the processor's flags. Some of those could differ between machines.
 func (l *Lane) MayBeSaved() bool {
-	return l.waitingCall == nil || !l.running.mm.image.MayReadFlags(l.running.mm.memory.Registers().Rip)
+	return l.waitingCall == nil || !l.running.mm.code().MayReadFlags(l.running.mm.memory.Registers().Rip)
 }
 
 // Pause begins a standstill.

@@ -105,7 +105,7 @@ func codeJob(c *coder, j *Job) {
 			return
 		}
 	}
-	codeChoices(c, slices.Collect(j.threads))
+	codeRare(c, j)
 }
 
 // codeWorlds says which lanes there are. For a job with no ranks it is the number 1.
@@ -161,15 +161,25 @@ func codeBox(c *coder, b *mail.Box) {
 	c.fragments += len(b.Settled)
 }
 
-// codeChoices comes last, and is left out unless some thread has cores or a name of its own.
-func codeChoices(c *coder, threads []*thread) {
-	threads = slices.DeleteFunc(threads, func(t *thread) bool { return t == nil }) // as a hostile state may have
-	if c.isReading && len(c.data) == 0 || !c.isReading && !slices.ContainsFunc(threads, func(t *thread) bool { return len(t.Cores)+len(t.Name) > 0 }) {
+// codeRare comes last. It has parts that most jobs lack, and ends with the last one that this job has.
+func codeRare(c *coder, j *Job) {
+	threads := slices.DeleteFunc(slices.Collect(j.threads), func(t *thread) bool { return t == nil }) // as a hostile state may have
+	spaces := slices.Collect(j.spaces)
+	generates := slices.ContainsFunc(spaces, func(mm *addressSpace) bool { return len(mm.Runnable) > 0 })
+	hasChoices := slices.ContainsFunc(threads, func(t *thread) bool { return len(t.Cores)+len(t.Name) > 0 })
+	goesOn := func(hasMore bool) bool { return c.isReading && len(c.data) > 0 || !c.isReading && hasMore }
+	if !goesOn(hasChoices || generates) {
 		return
 	}
 	for _, t := range threads {
 		list(c, &t.Cores, home.MaxCores/64, number)
 		c.bytes(&t.Name, maxNameBytes+1)
+	}
+	if !goesOn(generates) {
+		return
+	}
+	for _, mm := range spaces {
+		list(c, &mm.Runnable, maxForbidden, codeSpan)
 	}
 }
 
@@ -382,7 +392,7 @@ func codeAddressSpace(c *coder, mm *addressSpace) {
 		c.flags(&m.MayWrite, &m.Private)
 	})
 	if c.isReading {
-		mm.forbidden = nil
+		mm.forbidden, mm.Runnable = nil, nil // see [codeRare]
 	}
 }
 

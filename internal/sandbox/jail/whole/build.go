@@ -33,11 +33,11 @@ type Build struct {
 	// Files are made from Home. Without one, the build is a static executable that finds nothing outside its folder.
 	Home *home.Tree
 
-	// lacksUname is set if it was made for a jail that had no processes.
-	lacksUname bool
+	// lacksUname is set if it was made for a jail that had no processes, and cannotGenerate for one that refused generated code.
+	lacksUname, cannotGenerate bool
 }
 
-const firstJailWithProcesses, firstJailWithRecords = 9, 11
+const firstJailWithProcesses, firstJailWithRecords, firstJailWithGeneratedCode = 9, 11, 12
 
 // The manifest is the second line of a build's file. The files of its Home follow it in order of name, or else the executable.
 type manifest struct {
@@ -81,6 +81,7 @@ func Unpack(file []byte) (*Build, error) {
 		return part
 	}
 	b := &Build{Files: image.Files{Executable: take(m.Executable)}, Function: m.Function, Every: m.Every, Pace: m.Pace, lacksUname: made.Jail < firstJailWithProcesses}
+	b.cannotGenerate = made.Jail < firstJailWithGeneratedCode
 	if b.Home = m.Home; ok && b.Home != nil {
 		b.Home.HasNoRecords = made.Jail < firstJailWithRecords
 		if err := b.Home.Check(); err != nil {
@@ -112,18 +113,26 @@ func (b *Build) FindCode() (err error) {
 	return err
 }
 
+// allowGenerated is an edit for [image.Load].
+func (b *Build) allowGenerated(img *image.Image) error {
+	if b.cannotGenerate {
+		return nil
+	}
+	return img.AllowGenerated()
+}
+
 // layOut returns the build's image, which counts the calls of its function, and the
 // address at which it stops between steps.
 func (b *Build) layOut(memoryBytes uint64, experiment image.Experiment) (*image.Image, uint64, error) {
 	if b.Function == "" {
-		img, err := image.Load(b.Files, memoryBytes, experiment.Apply, b.Pace.meter)
+		img, err := image.Load(b.Files, memoryBytes, experiment.Apply, b.allowGenerated, b.Pace.meter)
 		return img, 0, err
 	}
 	if b.Every < 1 || b.Every > maxEvery {
 		return nil, 0, fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
 	}
 	var afterTrap uint64
-	img, err := image.Load(b.Files, memoryBytes, experiment.Apply, func(img *image.Image) (err error) {
+	img, err := image.Load(b.Files, memoryBytes, experiment.Apply, b.allowGenerated, func(img *image.Image) (err error) {
 		for s := range functions(img) {
 			if string(s.Name) == b.Function {
 				if afterTrap, err = img.CountCalls(s.Span); err != nil {

@@ -71,7 +71,7 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 	if p.build.Sweeps = sweeps; err != nil {
 		return nil, err
 	}
-	if p.image, err = image.Load(p.build.Files, memoryBytes, image.Capturing.Apply); err != nil {
+	if p.image, err = image.Load(p.build.Files, memoryBytes, image.Capturing.Apply, p.build.allowGenerated); err != nil {
 		return nil, err
 	}
 	if p.jail, err = jail.New(p.image); err != nil {

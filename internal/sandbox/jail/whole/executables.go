@@ -48,8 +48,8 @@ func (p *Program) executable(tree *home.Tree, path string, mustRead bool) (e exe
 	if err != nil || isKnown {
 		return e, err
 	}
-	edits := []func(*image.Image) error{p.image.Experiment.Apply}
-	if files.Sweeps = others.sweeps; p.image.Translation.Size > 0 {
+	edits := []func(*image.Image) error{p.image.Experiment.Apply, p.build.allowGenerated}
+	if files.Sweeps = others.sweeps; p.image.IsPaced {
 		edits = append(edits, Pace{Meters: p.build.Pace.Others[path]}.meter)
 	}
 	if e.image, err = image.Load(files, p.image.MemoryBytes, edits...); err == nil {

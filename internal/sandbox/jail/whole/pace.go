@@ -241,7 +241,7 @@ func (m *instance) returnTo(o origin) error {
 
 // Place implements [program.Locator]. Its times are those of the machine that made the trial, roughly.
 func (m *instance) Place() string {
-	if m.image.Translation.Size == 0 || m.Steps == 0 {
+	if !m.image.IsPaced || m.Steps == 0 {
 		return ""
 	}
 	unit := time.Second

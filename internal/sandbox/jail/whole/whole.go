@@ -189,7 +189,7 @@ func (m *instance) Step() error {
 		return errors.New("it has already exited")
 	}
 	run := m.runCalls
-	if m.image.Translation.Size > 0 {
+	if m.image.IsPaced {
 		run = m.runPaced
 	}
 	if err := run(); err == nil {

@@ -1,0 +1,68 @@
+package kernel
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// A program may run any part of its heap that it has asked to. This file keeps the list of those. Package jail does the rest.
+
+const mayRunPage = 4
+
+// code is what the process may run.
+func (mm *addressSpace) code() image.Code {
+	return image.Code{Image: mm.image, Memory: mm.memory, Runnable: mm.Runnable}
+}
+
+// markRunnable takes whole pages. It fails rather than forget any, after which the program would crash with no word of the cause.
+func (mm *addressSpace) markRunnable(span image.Span, mayRun bool) error {
+	if !mm.image.IsGenerated(span.Addr) || span.Size == 0 || !mayRun && !overlaps(mm.Runnable, span) {
+		return nil
+	}
+	spans := without(mm.Runnable, span)
+	if mayRun {
+		spans = append(spans, span)
+	}
+	if spans = image.Union(spans); len(spans) > maxForbidden {
+		return failure("it has made more than %d separate parts of its memory executable", maxForbidden)
+	}
+	mm.Runnable = spans
+	return nil
+}
+
+func (mm *addressSpace) soundRunnable() bool {
+	isOutside := func(s image.Span) bool { return !mm.image.IsGenerated(s.Addr) || s.Size == 0 }
+	return soundPages(mm.Runnable, mm.image) && !slices.ContainsFunc(mm.Runnable, isOutside)
+}
+
+func (fc *fsContext) isOwnMemory(abs string) bool {
+	_, rest, isOwn := fc.cutOwnTask(abs)
+	return isOwn && rest == "mem"
+}
+
+// oneJuliaThread leaves out the thread that Julia starts for its prompt. See [Process.refusalOfRuntime].
+const oneJuliaThread = "JULIA_NUM_THREADS=1"
+
+func runsJulia(tree *home.Tree) bool {
+	for _, program := range tree.Programs {
+		if slices.ContainsFunc(program.Libraries, func(name string) bool { return strings.HasPrefix(path.Base(name), image.JuliaLibrary) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// refusalOfRuntime names a runtime that counts on catching a segmentation fault, or returns "".
+func (p *Process) refusalOfRuntime() string {
+	switch img := p.mm.image; {
+	case img.HasLibrary("libjvm."):
+		return "Java's virtual machine catches such faults, which no program can in the jail: it cannot run Java"
+	case img.HasLibrary(image.JuliaLibrary):
+		return "Julia stops its other threads by such faults, and no program can catch one in the jail: give it one thread"
+	}
+	return ""
+}
