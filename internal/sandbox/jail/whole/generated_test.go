@@ -1,0 +1,128 @@
+package whole
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+)
+
+var (
+	generators     = flag.Uint64("generators", 60, "how many random programs that generate code to compare")
+	firstGenerator = flag.Uint64("first-generator", 0, "the seed of the first of those")
+)
+
+// patientPace has steps of 5,000 instructions, each of which may take a tenth of a second at full speed.
+var patientPace = Pace{Speed: 1, Step: 5 * time.Millisecond}
+
+// buildsOf returns a static executable with each kind of step: by a meter, by counted instructions, and by calls of advance.
+func buildsOf(executable string) []*Program {
+	named := must(Load(must(Gather(executable, nil, "advance", 1, memoryBytes)), memoryBytes, time.Hour))
+	counted, pace := withAutomaticSteps(named, patientPace), patientPace
+	addr, _ := counted.image.Symbol("advance")
+	pace.Meters = []image.Meter{{Addr: addr, Weight: 3000}}
+	return []*Program{withAutomaticSteps(named, pace), counted, named}
+}
+
+// An ending is all that two runs of a job must agree on.
+type ending struct {
+	fingerprints []uint64
+	printed      string
+	err          error
+}
+
+// endingOf calls disturb before each step, which may take the instance to an earlier state.
+func endingOf(t *testing.T, p *Program, job program.Job, disturb func(*instance)) (e ending) {
+	m := must(p.start(job))
+	defer m.Close()
+	for e.err == nil && !m.Exited {
+		if disturb(m); len(e.fingerprints) > int(m.Steps) {
+			e.fingerprints = e.fingerprints[:m.Steps]
+		}
+		if e.err = step(m); e.err == nil {
+			e.fingerprints = append(e.fingerprints, m.Fingerprint())
+		}
+	}
+	e.printed = read(t, m, "stdout")
+	return e
+}
+
+func checkedEndingOf(t *testing.T, p *Program, args ...string) ending {
+	job := newJob(chunk.Map{}, args...)
+	job.Checking = true
+	return endingOf(t, p, job, func(*instance) {})
+}
+
+// atRandom moves between full speed and translation, drops copies, and goes back to states in a process that has seen later ones.
+func atRandom(seed uint64) func(*instance) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	translates, restores := random.IntN(3), random.IntN(4)
+	var saved []byte
+	return func(m *instance) {
+		if m.translateFor = 0; random.IntN(3) < translates {
+			m.translateFor = 1
+		}
+		switch random.IntN(12) {
+		case 0, 1:
+			saved = must(m.Save(true))
+		case 2, 3:
+			if saved != nil && restores > 0 {
+				must(0, m.Restore(bytes.NewReader(saved)))
+				restores--
+			}
+		case 4:
+			if random.IntN(4) == 0 {
+				m.lane.running.DropCopies()
+			}
+		}
+	}
+}
+
+// Give -generators=1000000 for a long search. See journal/generated-code.md.
+func TestGeneratedCodeHasTheSameStatesHoweverItRunsAndPrintsWhatItDoesOutside(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	executable := jailtest.Compile(t, "testdata/generates.c", "-static", "-nostdlib", "-fno-stack-protector", "-fcf-protection=none", "-fno-builtin", "-mno-red-zone")
+	var next, states, crashes atomic.Uint64
+	t.Cleanup(func() { t.Logf("%d programs had %d states, and %d crashed", min(next.Load(), *generators), states.Load(), crashes.Load()) })
+	for range min(runtime.GOMAXPROCS(0), 4) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			builds, dir := buildsOf(executable), t.TempDir()
+			if !builds[0].image.HasMeters() {
+				t.Fatal("nothing would run at full speed")
+			}
+			for n := next.Add(1); n <= *generators && !t.Failed(); n = next.Add(1) {
+				seed := *firstGenerator + n - 1
+				p, arg := builds[seed%4%3], fmt.Sprint(seed)
+				outside := exec.Command(executable, arg)
+				outside.Dir = dir
+				printed, crash := outside.Output()
+				usual, checked := endingOf(t, p, newJob(chunk.Map{}, arg), atRandom(seed)), checkedEndingOf(t, p, arg)
+				// The check vouches for no crash near the end of a page.
+				isDoubted := crash != nil && errors.Is(checked.err, program.ErrUnrepeatable)
+				switch {
+				case usual.printed != string(printed) || (usual.err == nil) != (crash == nil) || errors.Is(usual.err, program.ErrUnrepeatable):
+					t.Errorf("seed %d printed %q (%v), and outside %q (%v)", seed, usual.printed, usual.err, printed, crash)
+				case !slices.Equal(usual.fingerprints, checked.fingerprints) || fmt.Sprint(usual.err) != fmt.Sprint(checked.err) && !isDoubted:
+					t.Errorf("seed %d has other states when it is checked: %v, and %v", seed, usual.err, checked.err)
+				case crash != nil:
+					crashes.Add(1)
+				}
+				states.Add(uint64(len(usual.fingerprints)))
+			}
+		})
+	}
+}
