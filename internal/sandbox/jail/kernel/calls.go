@@ -26,8 +26,6 @@ var harmless = map[string]error{
 	"rseq": notImplemented,
 	// Many kernels lack these or have them switched off, and libuv and V8 then do without.
 	"io_uring_setup": notImplemented, "pkey_alloc": notImplemented,
-	// Older kernels lack it, and its users then take a file or plain memory.
-	"memfd_create": notImplemented,
 	// Older kernels lack it, and its users then wait for a process by its ID.
 	"pidfd_open": notImplemented,
 	// This is the answer of a file system without extended attributes, which outputs would not keep.

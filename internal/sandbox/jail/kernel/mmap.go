@@ -20,8 +20,6 @@ func (p *Process) mayMap(protection, flags, descriptor uint64) error {
 		return err
 	case !f.allows(false), !f.allows(true) && flags&shared != 0 && protection&mayWritePage != 0:
 		return denied
-	case f.allows(true) && f.Kind == regular && flags&shared != 0 && protection&mayRunPage != 0 && p.mm.image.MayGenerate:
-		return notPermitted // as on a noexec mount. A compiler that would write its code through a second mapping then does with one.
 	case !f.isFile() && f.Kind != zeroDevice, p.isPipeAtHome(f):
 		return notMappable
 	}

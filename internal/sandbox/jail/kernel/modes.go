@@ -114,7 +114,7 @@ func (fs *fileSystem) permits(f *openFile, wanted uint32) bool {
 // mayAccess is the one rule for access, open, truncate, and the calls that change a directory.
 func (fs *fileSystem) mayAccess(f *openFile, wanted uint32) error {
 	switch name := string(f.Name); {
-	case wanted&toWrite != 0 && (f.Kind == system && !isThreadsName(f) || fs.isReadOnly(name)), wanted&(toRead|toWrite) != 0 && fs.isUnreadable(f):
+	case wanted&toWrite != 0 && (f.Kind == system && !isThreadsName(f) && !isMemoryFile(f) || fs.isReadOnly(name)), wanted&(toRead|toWrite) != 0 && fs.isUnreadable(f):
 	case f.Kind == directory || fs.hasOwnersMode(f):
 		if fs.permits(f, wanted) {
 			return nil

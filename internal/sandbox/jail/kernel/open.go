@@ -85,8 +85,6 @@ func (fc *fsContext) open(from, addr, flags, mode uint64) (uint64, error) {
 		err = fc.fs.mayOpen(f, flags)
 	}
 	switch changing := flags&accessModes != readOnly; {
-	case err == noSuchFile && changing && fc.isOwnMemory(abs): // as for a process that may not be traced. Julia then writes its code in the usual way.
-		return 0, denied
 	case err == noSuchFile && !fc.isOptional(abs):
 		return 0, unanswered("open of %.100q", abs)
 	case err == noSuchFile && flags&create != 0 && fc.fs.mayChangeParent(abs) != nil:

@@ -33,6 +33,7 @@ var taskFiles = map[string]func(task) string{
 	"limits":        task.limitsTable,
 	"loginuid":      func(t task) string { return fmt.Sprint(t.fs.user()) },
 	"maps":          task.maps,
+	"mem":           func(task) string { return "" }, // it can only be written
 	"mountinfo":     func(task) string { return "1 1 0:1 / / rw - tmpfs tmpfs rw\n" },
 	"mounts":        func(task) string { return mounts },
 	"oom_score":     func(task) string { return "0\n" },
@@ -61,7 +62,9 @@ func (j *Job) taskOf(name string) (t task, file string, ok bool) {
 
 // readSystem reads a file of /proc or /sys. As in Linux, a text that has grown since it was read to its end gives no more.
 func (p *Process) readSystem(f *openFile, to []byte, offset uint64) (uint64, error) {
-	if f.AtEnd && offset == f.Offset && offset > 0 {
+	if isMemoryFile(f) {
+		return 0, unanswered("read of %.100q", f.Name)
+	} else if f.AtEnd && offset == f.Offset && offset > 0 {
 		return 0, nil
 	}
 	text, ok := p.machineFile(string(f.Name))
@@ -75,7 +78,7 @@ func (p *Process) readSystem(f *openFile, to []byte, offset uint64) (uint64, err
 	return uint64(copy(to, rest)), nil
 }
 
-// isThreadsName is true of the only file in /proc that can be written.
+// isThreadsName is true of a thread's comm, which can be written.
 func isThreadsName(f *openFile) bool { return f.Kind == system && path.Base(string(f.Name)) == "comm" }
 
 func (p *Process) writeThreadsName(f *openFile, name []byte) error {
@@ -110,7 +113,7 @@ func (p *Process) forgetMemoryInProc() {
 	for _, f := range p.fs.opened.Files {
 		if f == nil || f.Kind != system {
 			continue
-		} else if t, file, _ := p.job.taskOf(string(f.Name)); t.Process == p && (file == "environ" || file == "maps") {
+		} else if t, file, _ := p.job.taskOf(string(f.Name)); t.Process == p && (file == "environ" || file == "maps" || file == "mem") {
 			f.Kind = null
 		}
 	}

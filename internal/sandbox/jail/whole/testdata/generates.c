@@ -133,6 +133,13 @@ static void install(struct region *r) {
 		if (r->rights != RWX) protect(r, RWX);
 		SYS(pread64, r->file, r->at, SIZE);
 		return;
+	case 5: /* as Julia does */
+		if (r->kind != COMMON) {
+			int memory = SYS(open, "/proc/self/mem", 2);
+			SYS(pwrite64, memory, r->want, SIZE, r->at), SYS(close, memory);
+			if (r->patchesLeaf) protect(r, RWX);
+			return;
+		}
 	case 1:
 		if (r->kind == BREAK) SYS(brk, r->at), SYS(brk, r->at + SIZE), r->rights = RW;
 		else SYS(munmap, r->at, SIZE), map(r, below(2) ? RW : RWX);
