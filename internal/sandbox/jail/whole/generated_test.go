@@ -5,16 +5,19 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
@@ -42,6 +45,10 @@ type ending struct {
 	fingerprints []uint64
 	printed      string
 	err          error
+}
+
+func (e ending) equals(other ending) bool {
+	return slices.Equal(e.fingerprints, other.fingerprints) && e.printed == other.printed && fmt.Sprint(e.err) == fmt.Sprint(other.err)
 }
 
 // endingOf calls disturb before each step, which may take the instance to an earlier state.
@@ -112,11 +119,13 @@ func TestGeneratedCodeHasTheSameStatesHoweverItRunsAndPrintsWhatItDoesOutside(t 
 				printed, crash := outside.Output()
 				usual, checked := endingOf(t, p, newJob(chunk.Map{}, arg), atRandom(seed)), checkedEndingOf(t, p, arg)
 				// The check vouches for no crash near the end of a page.
-				isDoubted := crash != nil && errors.Is(checked.err, program.ErrUnrepeatable)
+				if crash != nil && errors.Is(checked.err, program.ErrUnrepeatable) {
+					checked.err = usual.err
+				}
 				switch {
 				case usual.printed != string(printed) || (usual.err == nil) != (crash == nil) || errors.Is(usual.err, program.ErrUnrepeatable):
 					t.Errorf("seed %d printed %q (%v), and outside %q (%v)", seed, usual.printed, usual.err, printed, crash)
-				case !slices.Equal(usual.fingerprints, checked.fingerprints) || fmt.Sprint(usual.err) != fmt.Sprint(checked.err) && !isDoubted:
+				case !usual.equals(checked):
 					t.Errorf("seed %d has other states when it is checked: %v, and %v", seed, usual.err, checked.err)
 				case crash != nil:
 					crashes.Add(1)
@@ -124,5 +133,64 @@ func TestGeneratedCodeHasTheSameStatesHoweverItRunsAndPrintsWhatItDoesOutside(t 
 				states.Add(uint64(len(usual.fingerprints)))
 			}
 		})
+	}
+}
+
+func TestGeneratedCodeIsPinnedOrElseStopsTheCheck(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	builds := buildsOf(jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread"))
+	for deed, want := range map[string]struct{ printed, failure, refusal string }{
+		"cpuid":              {printed: "306c0"},
+		"reciprocal":         {printed: fmt.Sprintf("%x", math.Float32bits(1.0/3))},
+		"rdrand":             {printed: "0", refusal: "rdrand"},
+		"pushf":              {printed: "0", refusal: "pushf"},
+		"xsave":              {printed: "0", refusal: "xsave"},
+		"undefined flag":     {printed: "0", refusal: "undefined"},
+		"own page":           {failure: "may not write to the page that it runs on", refusal: "has to rewrite"},
+		"trap":               {failure: "a trap"},
+		"flags with threads": {failure: "may read the processor's flags"},
+	} {
+		for _, p := range builds {
+			usual, checked := endingOf(t, p, newJob(chunk.Map{}, deed), func(*instance) {}), checkedEndingOf(t, p, deed)
+			if usual.printed != want.printed || (usual.err == nil) != (want.failure == "") || !strings.Contains(fmt.Sprint(usual.err), want.failure) {
+				t.Errorf("%s: it printed %q: %v", deed, usual.printed, usual.err)
+			}
+			if want.refusal == "" && !checked.equals(usual) ||
+				want.refusal != "" && (!errors.Is(checked.err, program.ErrUnrepeatable) || !strings.Contains(checked.err.Error(), want.refusal)) {
+				t.Errorf("%s: in the check it printed %q: %v", deed, checked.printed, checked.err)
+			}
+		}
+	}
+}
+
+func TestTheEndOfAStepEndsASpinInGeneratedCode(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	counted := buildsOf(jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread"))[1]
+	if e := endingOf(t, counted, newJob(chunk.Map{}, "spin"), func(*instance) {}); e.err != nil || e.printed != "0" {
+		t.Errorf("it printed %q: %v", e.printed, e.err)
+	}
+}
+
+func TestAProgramMayRunMorePagesThanStaySealed(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	const roomy = 64 << 20
+	p := must(Load(must(Gather(jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread"), nil, "advance", 1, roomy)), roomy, time.Hour))
+	usual, checked := endingOf(t, p, newJob(chunk.Map{}, "many pages"), func(*instance) {}), checkedEndingOf(t, p, "many pages")
+	if usual.err != nil || !usual.equals(checked) {
+		t.Errorf("got %v, and %v when it is checked", usual, checked)
+	}
+}
+
+func TestABuildOfAnEarlierReleaseStillCannotGenerateCode(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	file := must(Gather(jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread"), nil, "advance", 1, memoryBytes)).Pack()
+	older := fmt.Sprintln(bundle.ExecutablePrefix + fmt.Sprint(firstJailWithGeneratedCode-1))
+	p := must(Load(must(Unpack(bytes.Replace(file, []byte(firstLine), []byte(older), 1))), memoryBytes, time.Hour))
+	if err := finish(start(t, p, newJob(chunk.Map{}, "cpuid"))); err == nil || !strings.Contains(err.Error(), "just-in-time") || p.image.Translation.Size > 0 {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,41 @@
+package image
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+)
+
+// Otherwise it would give the processor's result in place, and another in translation.
+func TestNoPageRunsInPlaceOnWhichACopyWouldReplaceAnInstruction(t *testing.T) {
+	const nop, likely = 0x90, "\x0f\x0f\xc4\xc5\xd9\xf3\x66\x48\x01\xe1\x52\x53\xa2\xd0\x90\xf1\xf8\xfe\xc3"
+	img, random, found := new(Image), rand.New(rand.NewPCG(1, 2)), map[*remedy]bool{}
+	for range 1 << 20 {
+		code := bytes.Repeat([]byte{nop}, decodeBytes)
+		for i := range 6 {
+			if code[i] = likely[random.IntN(len(likely))]; random.IntN(4) == 0 {
+				code[i] = byte(random.Uint32())
+			}
+		}
+		d := decodeAt(code, 0)
+		r := img.remedyInCopy(d, code, 0)
+		found[r] = true
+		for end := 1; r != nil && end <= d.length; end++ { // of the first page
+			if img.MayRunInPlace(code[:end]) && (end == d.length || img.MayRunInPlace(code[end:])) {
+				t.Fatalf("%x is %s, and may run in place if a page ends after %d bytes", code[:d.length], r.name, end)
+			}
+		}
+	}
+	for _, r := range append(replacedInCopies, pause) {
+		if !found[r] {
+			t.Errorf("it never tried %s", r.name)
+		}
+	}
+}
+
+func TestOrdinaryGeneratedCodeRunsInPlace(t *testing.T) {
+	const stencil = "\xc5\xfd\x10\x04\xc7\xc4\xe2\xfd\xa8\xca\x48\x83\xc0\x04\x0f\x85\xec\xff\xff\xff\xc3"
+	if !new(Image).MayRunInPlace([]byte(stencil + "\x00\x00\x00")) {
+		t.Error("it may not")
+	}
+}
