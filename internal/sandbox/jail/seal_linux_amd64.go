@@ -136,7 +136,7 @@ func (p *Process) mendsFault(page uint64) bool {
 		return false
 	}
 	const longestInstruction = 15
-	isFetched := !img.Translation.Holds(rip, 1) && rip < page+image.PageBytes && page < rip+longestInstruction
+	isFetched := !p.isInCopy() && rip < page+image.PageBytes && page < rip+longestInstruction
 	switch i, isSealed := p.seals.find(page); {
 	case !isSealed && isFetched:
 		p.limitSeals()

@@ -25,6 +25,7 @@ func (p *Process) Translate(tallied bool) *image.Translator {
 func (p *Process) StopTranslating() { p.translator, p.detourEnd = nil, 0 }
 
 // beginDetour is for generated code that may not run in place. It counts nothing, and the process keeps its alarm.
+// No detour may last into another step, whose check would not see what the program had done to the count.
 func (p *Process) beginDetour() {
 	p.Translate(false).Allow(image.NeverReached)
 	p.detourEnd = p.age + 1
@@ -33,22 +34,23 @@ func (p *Process) beginDetour() {
 
 // endDetour waits for a tick, so that a program which keeps coming back to such code does not spend its time on faults.
 func (p *Process) endDetour() {
-	if p.detourEnd != 0 && p.age >= p.detourEnd && !p.program.image.Translation.Holds(p.Regs.Rip, 1) {
+	if p.detourEnd != 0 && p.age >= p.detourEnd && !p.isInCopy() {
 		p.StopTranslating()
 	}
 }
 
-// CopiedBytes returns the size of the copies of its code.
+// CopiedBytes returns the size of the copies of its code, with those of the sealed pages.
 func (p *Process) CopiedBytes() uint64 {
-	if p.copies == nil {
-		return 0
+	size := uint64(len(p.seals.all)) * image.PageBytes
+	if p.copies != nil {
+		size += p.copies.Bytes()
 	}
-	return p.copies.Bytes()
+	return size
 }
 
 // DropCopies frees those, in a process that is at its own code. They are made again when it needs them.
 func (p *Process) DropCopies() {
-	if p.copies != nil {
+	if p.unseal(anySeal); p.copies != nil {
 		p.release(stretch{p.program.translationOffset + image.PageBytes, p.program.fileBytes}) // the first page has its count
 		p.copies.Forget()
 	}
@@ -56,13 +58,16 @@ func (p *Process) DropCopies() {
 
 // enterCopy leads a translated process from the program's own code to its copy.
 func (p *Process) enterCopy() {
-	if p.translator != nil {
-		if p.Regs.Rip == image.SwitchAddr { // the kernel has cleared them
-			p.translator.DefineFlags()
-		}
-		p.Regs.Rip = p.translator.Enter(p.Regs.Rip)
+	if p.translator == nil || p.isInCopy() {
+		return
+	} else if p.Regs.Rip == image.SwitchAddr { // the kernel has cleared them
+		p.translator.DefineFlags()
 	}
+	p.limitSeals()
+	p.Regs.Rip = p.translator.Enter(p.Regs.Rip)
 }
+
+func (p *Process) isInCopy() bool { return p.program.image.Translation.Holds(p.Regs.Rip, 1) }
 
 // place returns the address of the program's instruction at which the process has faulted.
 func (p *Process) place() uint64 {
@@ -75,7 +80,7 @@ func (p *Process) place() uint64 {
 // trapped returns neither a stop nor an error if the process may carry on.
 func (p *Process) trapped() (Stop, error) {
 	r := &p.Regs
-	if p.translator == nil || !p.program.image.Translation.Holds(r.Rip, 1) {
+	if p.translator == nil || !p.isInCopy() {
 		return Trap, nil
 	}
 	p.limitSeals()

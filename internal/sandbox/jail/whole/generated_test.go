@@ -194,3 +194,15 @@ func TestABuildOfAnEarlierReleaseStillCannotGenerateCode(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The check of the later step would find nothing, and so an honest worker would be blamed.
+func TestWhatAProgramDoesToItsTranslatorDoesNotReachALaterStep(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	named := buildsOf(jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread"))[2]
+	restore := func(m *instance) { must(0, m.Restore(bytes.NewReader(must(m.Save(true))))) }
+	usual, restored := endingOf(t, named, newJob(chunk.Map{}, "spoil"), func(*instance) {}), endingOf(t, named, newJob(chunk.Map{}, "spoil"), restore)
+	if usual.printed != "0" || !usual.equals(restored) {
+		t.Errorf("got %v, and %v with restores", usual, restored)
+	}
+}

@@ -14,7 +14,7 @@ func (m *instance) countCalls(wanted uint64) (calls uint64, err error) {
 		work: int64(wanted + 1), calls: unlimited,
 		isBoundary: func(p *process) bool { return p.Regs.Rip == m.boundary && p.image.Path == m.image.Path },
 		prepare: func(s *share) {
-			if m.isChecking {
+			if s.StopTranslating(); m.isChecking {
 				s.Translate(false).Allow(image.NeverReached)
 			}
 		},

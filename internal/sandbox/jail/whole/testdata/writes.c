@@ -23,6 +23,7 @@ static const struct { const char *name, *code; size_t size; } deeds[] = {
 	DEED("reciprocal", "\x6a\x03\xf3\x0f\x2a\x04\x24\x58\x0f\x53\xc0\x66\x0f\x7e\xc0\xc3"), /* of 3 */
 	DEED("spin", "\x83\x3f\x00\x74\xfb\x31\xc0\xc3"),
 	DEED("flags with threads", "\xb8\x18\0\0\0\xf9\x0f\x05\x0f\x92\xc0\xc3"), /* stc; sched_yield; setc */
+	DEED("spoil", "\xf3\x90\x48\xb8\0\0\0\xf0\xff\x0f\0\0\x48\xc7\x00\0\x01\0\0\x31\xc0\xc3"), /* pause; it lowers the translator's count */
 	DEED("many pages", "\x31\xc0\xc3"),
 };
 
@@ -34,5 +35,6 @@ int main(int argc, char **argv) {
 	for (size_t page = 1; page < pages; page++) code[page * PAGE] = 0xc3, ((void (*)(void))code + page * PAGE)();
 	pthread_t thread;
 	if (advance(), !strcmp(argv[1], "spin") || strstr(argv[1], "threads")) pthread_create(&thread, 0, raiseFlag, 0);
-	printf("%x", ((int (*)(volatile int *, char *))code)(&flag, code + PAGE));
+	int result = ((int (*)(volatile int *, char *))code)(&flag, code + PAGE);
+	advance(), printf("%x", result);
 }
