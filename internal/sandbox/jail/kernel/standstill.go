@@ -55,8 +55,9 @@ func (l *Lane) TryAgain() {
 }
 
 // MayBeSaved is false at a call after which the program may read the processor's flags. Some of those could differ between machines.
+// Otherwise it drops them, which the call may not have done: another lane can have changed the code since.
 func (l *Lane) MayBeSaved() bool {
-	return l.waitingCall == nil || !l.running.mm.code().MayReadFlags(l.running.mm.memory.Registers().Rip)
+	return l.waitingCall == nil || l.running.mm.dropFlags(l.running.mm.memory.Registers()) == nil
 }
 
 // Pause begins a standstill.
