@@ -198,15 +198,29 @@ static void handle(void) {
 	SYS(munmap, at, PAGE);
 }
 
+/* clear runs code, and then the zeros that the kernel has put in its place. Those add %al to (%rax). */
+static void clear(void) {
+	byte *at = (byte *)SYS(mmap, 0, 2 * PAGE, RWX, PRIVATE | ANONYMOUS, -1);
+	out = at + PAGE - 2, CODE("\xff\xc2\xc3"); /* inc %edx; ret */
+	for (int n = 0; n < 2; n++) {
+		unsigned result = 0;
+		asm volatile("call *%2" : "+d"(result) : "a"(&scratch), "r"(at + PAGE - 2) : "memory", "cc");
+		sum += result, SYS(madvise, at, PAGE, 4);
+	}
+	SYS(munmap, at, 2 * PAGE);
+}
+
 /* crash runs what it has just run, once that is no longer allowed. */
 static void crash(struct region *r) {
 	run(r);
-	switch (below(6)) {
+	switch (below(7)) {
 	case 0: protect(r, R); break;
 	case 1: protect(r, 0); break;
 	case 2: r->kind == BREAK ? SYS(brk, r->at) : SYS(munmap, r->at, SIZE); break;
 	case 3: r->kind == BREAK ? SYS(brk, r->at), SYS(brk, r->at + SIZE) : map(r, RW); break;
 	case 4: SYS(mprotect, r->at + (r->entry < PAGE && below(2) ? 0 : r->end - 1 & -PAGE), PAGE, RW); break;
+	case 5:
+		if (r->kind == FILED) { SYS(ftruncate, r->file, 0); break; }
 	default: protect(r, RX), *(volatile byte *)(r->at + r->entry) = 0;
 	}
 	run(r);
@@ -245,7 +259,8 @@ __attribute__((used)) static void begin(char **arguments) {
 			}
 			break;
 		case 3: { int rights = r->rights; protect(r, below(2)), protect(r, rights); break; }
-		case 4: case 5: break;
+		case 4: clear(); break;
+		case 5: break;
 		default: change(r);
 		}
 		run(r);
