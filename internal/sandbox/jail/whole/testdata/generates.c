@@ -198,14 +198,15 @@ static void handle(void) {
 	SYS(munmap, at, PAGE);
 }
 
-/* clear runs code, and then the zeros that the kernel has put in its place. Those add %al to (%rax). */
-static void clear(void) {
+/* clear runs code, and then the zeros that the kernel has put in its place. Those add %al to (%rax). With a file, it cuts that off, and crashes. */
+static void clear(int file) {
 	byte *at = (byte *)SYS(mmap, 0, 2 * PAGE, RWX, PRIVATE | ANONYMOUS, -1);
 	out = at + PAGE - 2, CODE("\xff\xc2\xc3"); /* inc %edx; ret */
+	if (file) SYS(pwrite64, file, at, PAGE), SYS(mmap, at, PAGE, RX, PRIVATE | FIXED, file);
 	for (int n = 0; n < 2; n++) {
 		unsigned result = 0;
 		asm volatile("call *%2" : "+d"(result) : "a"(&scratch), "r"(at + PAGE - 2) : "memory", "cc");
-		sum += result, SYS(madvise, at, PAGE, 4);
+		sum += result, file ? SYS(ftruncate, file, 0) : SYS(madvise, at, PAGE, 4);
 	}
 	SYS(munmap, at, 2 * PAGE);
 }
@@ -213,14 +214,16 @@ static void clear(void) {
 /* crash runs what it has just run, once that is no longer allowed. */
 static void crash(struct region *r) {
 	run(r);
-	switch (below(7)) {
+	switch (below(8)) {
 	case 0: protect(r, R); break;
 	case 1: protect(r, 0); break;
 	case 2: r->kind == BREAK ? SYS(brk, r->at) : SYS(munmap, r->at, SIZE); break;
 	case 3: r->kind == BREAK ? SYS(brk, r->at), SYS(brk, r->at + SIZE) : map(r, RW); break;
 	case 4: SYS(mprotect, r->at + (r->entry < PAGE && below(2) ? 0 : r->end - 1 & -PAGE), PAGE, RW); break;
-	case 5:
-		if (r->kind == FILED) { SYS(ftruncate, r->file, 0); break; }
+	case 5: clear(SYS(open, "cut", 01102, 0600)); break;
+	case 6: /* an instruction at the end of a page writes to the next */
+		protect(r, RW), out = r->at + PAGE - 8, CODE("\xc6\x05\x10\0\0\0\0\xc3"), protect(r, RX);
+		((void (*)(void))r->at + PAGE - 8)();
 	default: protect(r, RX), *(volatile byte *)(r->at + r->entry) = 0;
 	}
 	run(r);
@@ -259,7 +262,7 @@ __attribute__((used)) static void begin(char **arguments) {
 			}
 			break;
 		case 3: { int rights = r->rights; protect(r, below(2)), protect(r, rights); break; }
-		case 4: clear(); break;
+		case 4: clear(0); break;
 		case 5: break;
 		default: change(r);
 		}
