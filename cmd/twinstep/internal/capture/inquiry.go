@@ -86,6 +86,11 @@ func (q *Comparison) explain(ctx context.Context, differences []outside.Differen
 		// A different processor can change every number. Ignoring all those numbers would hide any other cause, so
 		// the comparison starts again from this run.
 		onHost := q.inOtherJail(ctx, image.HostProcessor)
+		if onHost.Runs[0] == onHost.Runs[1] { // it has failed
+			if isCause, err := q.tryNarrowerProcessor(ctx, left, harmless); isCause || err != nil {
+				return err
+			}
+		}
 		compared[0] = onHost.Runs[1]
 		if _, differences, err = outside.Compare(compared, q.native.Home.Keep); err == nil {
 			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
