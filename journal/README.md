@@ -108,7 +108,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [An MPI of many ranks, with few system calls](mpi-library.md) | Three calls in place of six for each iteration of MITgcm's solver. |
 | [A standstill fetches the sends that MPI holds back](held-sends.md) | A rank that sleeps after `MPI_Isend` no longer keeps its receiver waiting. |
 | [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
-| [Code that a job generates is still refused](generated-code.md) | Not built. The failure says how to turn numba's compiler off. |
+| [Generated code runs on sealed pages](generated-code.md) | Seals are no part of a state, and one rule keeps every copy true. numba, JAX, PyTorch and Julia run. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
 | [A job has the estimates of the lab's processor](the-labs-estimates.md) | GROMACS gives the trajectory that it gives at home, for a fifth more time. |
 | [What became of the 18 known wrong results](wrong-results.md) | Most that remain look exactly like a command that is right. |
