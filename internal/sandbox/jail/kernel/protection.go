@@ -118,7 +118,7 @@ func (mm *addressSpace) forbiddenPages() []image.Span {
 func (p *Process) ExplainCrash(crash *jail.Failure, stackPointer uint64) error {
 	const redZone = 128
 	if refusal := p.refusalOfRuntime(); refusal != "" {
-		return failure("%v; %s", crash, refusal)
+		return failure("%s (%v)", refusal, crash)
 	} else if tg := p.group; tg.findRunning() == nil && tg.running.Guard != 0 && stackPointer-redZone < tg.running.Guard+image.PageBytes {
 		return threadOverflow()
 	} else if len(p.mm.Unknown) > 0 {

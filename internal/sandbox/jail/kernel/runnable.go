@@ -71,9 +71,9 @@ func runsJulia(tree *home.Tree) bool {
 func (p *Process) refusalOfRuntime() string {
 	switch img := p.mm.image; {
 	case img.HasLibrary("libjvm."):
-		return "Java's virtual machine catches such faults, which no program can in the jail: it cannot run Java"
+		return "the jail cannot run Java, whose virtual machine catches its own segmentation faults"
 	case img.HasLibrary(image.JuliaLibrary):
-		return "Julia stops its other threads by such faults, and no program can catch one in the jail: give it one thread"
+		return "Julia stops its other threads by segmentation faults, which the jail lets no program catch: if it has several, give it one"
 	}
 	return ""
 }

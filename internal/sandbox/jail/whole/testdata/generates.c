@@ -198,15 +198,32 @@ static void handle(void) {
 	SYS(munmap, at, PAGE);
 }
 
-/* clear runs code, and then the zeros that the kernel has put in its place. Those add %al to (%rax). With a file, it cuts that off, and crashes. */
+/* callWithScratch suits code that may be zeros, which add %al to (%rax). It returns %edx. */
+static unsigned callWithScratch(byte *code) {
+	unsigned result = 0;
+	asm volatile("call *%2" : "+d"(result) : "a"(&scratch), "r"(code) : "memory", "cc");
+	return result;
+}
+
+/* clear runs code, and then the zeros that the kernel has put in its place. With a file, it cuts that off, and crashes. */
 static void clear(int file) {
 	byte *at = (byte *)SYS(mmap, 0, 2 * PAGE, RWX, PRIVATE | ANONYMOUS, -1);
 	out = at + PAGE - 2, CODE("\xff\xc2\xc3"); /* inc %edx; ret */
 	if (file) SYS(pwrite64, file, at, PAGE), SYS(mmap, at, PAGE, RX, PRIVATE | FIXED, file);
 	for (int n = 0; n < 2; n++) {
-		unsigned result = 0;
-		asm volatile("call *%2" : "+d"(result) : "a"(&scratch), "r"(at + PAGE - 2) : "memory", "cc");
-		sum += result, file ? SYS(ftruncate, file, 0) : SYS(madvise, at, PAGE, 4);
+		sum += callWithScratch(at + PAGE - 2), file ? SYS(ftruncate, file, 0) : SYS(madvise, at, PAGE, 4);
+	}
+	SYS(munmap, at, 2 * PAGE);
+}
+
+/* inherit has one child write code, and the next run the zeros that its parent has there. It gets the host's process that the first has left. */
+static void inherit(void) {
+	byte *at = (byte *)SYS(mmap, 0, 2 * PAGE, RWX, PRIVATE | ANONYMOUS, -1);
+	at[PAGE] = 0xc3;
+	for (int n = 0; n < 2; n++, await()) {
+		if (SYS(fork, 0) != 0) continue;
+		if (n == 0) out = at + PAGE - 2, CODE("\xff\xc2");
+		SYS(exit, callWithScratch(at + PAGE - 2));
 	}
 	SYS(munmap, at, 2 * PAGE);
 }
@@ -255,7 +272,7 @@ __attribute__((used)) static void begin(char **arguments) {
 		switch (below(24)) {
 		case 0: spin(); break;
 		case 1: handle(); break;
-		case 2: /* a second child gets the host's process that the first has left */
+		case 2:
 			for (int children = 0; children < 2 && r->kind != COMMON && r->kind != FILED; children++) {
 				if (below(2), SYS(fork, 0) == 0) change(r), run(r), SYS(exit, sum % 251);
 				await();
@@ -263,7 +280,8 @@ __attribute__((used)) static void begin(char **arguments) {
 			break;
 		case 3: { int rights = r->rights; protect(r, below(2)), protect(r, rights); break; }
 		case 4: clear(0); break;
-		case 5: break;
+		case 5: inherit(); break;
+		case 6: break;
 		default: change(r);
 		}
 		run(r);
