@@ -166,10 +166,10 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 		return 0, nil
 	case signal == unix.SIGSEGV && p.program.image.Vacated.Holds(info.addr, 1):
 		return 0, unsure("it used memory that is no part of its state, at " + p.program.image.Locate(p.place()))
-	case signal == unix.SIGSEGV && info.code == pageForbids && !p.slow: // if it is a crash, the slow twin will crash too
-		return 0, p.changeTwins()
 	case signal == unix.SIGSEGV && info.code == pageForbids && p.mendsFault(image.PageOf(info.addr)):
 		return 0, nil
+	case signal == unix.SIGSEGV && info.code == pageForbids && !p.slow: // if it is a crash, the slow twin will crash too
+		return 0, p.changeTwins()
 	case signal == unix.SIGTRAP && info.code == fromKernel:
 		return p.trapped()
 	case signal == unix.SIGSEGV && info.code == fromKernel:

@@ -129,7 +129,7 @@ func (p *Process) limitSeals() {
 	}
 }
 
-// mendsFault reports whether the slow twin was refused this page only because of the seals, and may now try again.
+// mendsFault reports whether the running twin was refused this page only because of the seals, and may now try again.
 func (p *Process) mendsFault(page uint64) bool {
 	img, rip := p.program.image, p.Regs.Rip
 	if !img.IsGenerated(page) || p.codeOn(page) == nil {
@@ -141,7 +141,7 @@ func (p *Process) mendsFault(page uint64) bool {
 	case !isSealed && isFetched:
 		p.limitSeals()
 		p.Seal(page)
-	case !isSealed:
+	case !isSealed, isFetched && !p.seals.all[i].runsFast && !p.slow:
 		return false
 	case isFetched && !p.seals.all[i].runsInPlace && p.translator == nil:
 		p.beginDetour()

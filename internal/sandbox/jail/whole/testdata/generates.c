@@ -231,13 +231,17 @@ static void inherit(void) {
 /* crash runs what it has just run, once that is no longer allowed. */
 static void crash(struct region *r) {
 	run(r);
-	switch (below(8)) {
+	switch (below(9)) {
 	case 0: protect(r, R); break;
 	case 1: protect(r, 0); break;
 	case 2: r->kind == BREAK ? SYS(brk, r->at) : SYS(munmap, r->at, SIZE); break;
-	case 3: r->kind == BREAK ? SYS(brk, r->at), SYS(brk, r->at + SIZE) : map(r, RW); break;
+	case 3: r->kind == BREAK ? SYS(brk, r->at), SYS(brk, r->at + SIZE) : map(r, RW), store(r); break;
 	case 4: SYS(mprotect, r->at + (r->entry < PAGE && below(2) ? 0 : r->end - 1 & -PAGE), PAGE, RW); break;
 	case 5: clear(SYS(open, "cut", 01102, 0600)); break;
+	case 7: /* brk gives what mmap has had */
+		r->at = (byte *)(SYS(brk, 0) + 2 * PAGE & -PAGE), r->kind = PLAIN, map(r, RWX), store(r), run(r);
+		SYS(munmap, r->at, SIZE), SYS(brk, r->at + SIZE), store(r);
+		break;
 	case 6: /* an instruction at the end of a page writes to the next */
 		protect(r, RW), out = r->at + PAGE - 8, CODE("\xc6\x05\x10\0\0\0\0\xc3"), protect(r, RX);
 		((void (*)(void))r->at + PAGE - 8)();
