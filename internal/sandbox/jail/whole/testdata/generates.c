@@ -83,12 +83,13 @@ static void piece(struct region *r, int mayPin) {
 }
 
 static void generate(struct region *r) {
-	int mayPin = below(2);
+	int mayPin = below(2), isLone = below(5) == 0; /* it is then one pinned piece, which often lies on two pages */
 	for (word *w = (word *)(r->want + r->entry); (byte *)w < r->want + r->end; w++) *w = 0;
-	r->entry = PAGE - below(100), r->patchesLeaf = r->kind != FILED && below(3) == 0, out = r->want + r->entry;
+	r->entry = PAGE - (isLone ? 12 + below(8) : below(100)), r->patchesLeaf = r->kind != FILED && below(3) == 0, out = r->want + r->entry;
 	CODE("\x55\xbd\x07\0\0\0\xb8"); /* push %rbp; mov $7, %ebp; mov $constant, %eax */
 	r->constantAt = out - r->want, number(below(-1u));
-	for (int n = below(9); n > 0; n--) piece(r, mayPin);
+	if (isLone) pinned(r);
+	else for (int n = below(9); n > 0; n--) piece(r, mayPin);
 	CODE("\x01\xe8\x5d\xc3"); /* add %ebp, %eax; pop %rbp; ret */
 	r->end = out - r->want, out = r->want + LEAF;
 	CODE("\xba"), number(below(1 << 20)), CODE("\xc3"); /* mov $constant, %edx; ret */
