@@ -252,7 +252,7 @@ func (p *Process) writeAt(f *openFile, data []byte, offset *uint64) (err error) 
 	if isThreadsName(f) {
 		return p.writeThreadsName(f, data)
 	} else if isMemoryFile(f) {
-		return p.writeMemoryFile(f, data, offset)
+		return p.writeMemoryFile(f, data, *offset)
 	} else if f.Kind != regular && f.Kind != library || len(data) == 0 {
 		return nil
 	}

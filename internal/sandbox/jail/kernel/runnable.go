@@ -43,15 +43,15 @@ func (mm *addressSpace) soundRunnable() bool {
 func isMemoryFile(f *openFile) bool { return f.Kind == system && path.Base(string(f.Name)) == "mem" }
 
 // writeMemoryFile changes even pages that the program may not write to, as Linux does.
-func (p *Process) writeMemoryFile(f *openFile, data []byte, addr *uint64) error {
-	mm, span := p.mm, image.Span{Addr: *addr, Size: uint64(len(data))}
+func (p *Process) writeMemoryFile(f *openFile, data []byte, addr uint64) error {
+	mm, span := p.mm, image.Span{Addr: addr, Size: uint64(len(data))}
 	t, _, _ := p.job.taskOf(string(f.Name))
 	if t.Process != p || !mm.image.Heap.Holds(span.Addr, span.Size) || !mm.isGiven(span.Addr) || !mm.isOpen(span.Addr, span.Size, false) || mm.isFromFile(span.Addr, span.Size) ||
 		overlaps(mm.Kept, span) {
 		return unanswered("write to %.100q, other than for private memory of its own from mmap", f.Name)
 	}
 	view, _ := mm.memory.Memory(span.Addr, span.Size)
-	*addr += uint64(copy(view, data))
+	copy(view, data)
 	return nil
 }
 

@@ -137,7 +137,8 @@ static void install(struct region *r) {
 	case 5: /* as Julia does */
 		if (r->kind != COMMON) {
 			int memory = SYS(open, "/proc/self/mem", 2);
-			SYS(pwrite64, memory, r->want, SIZE, r->at), SYS(close, memory);
+			SYS(lseek, memory, r->at), SYS(write, memory, r->want, PAGE), SYS(write, memory, r->want + PAGE, PAGE);
+			SYS(pwrite64, memory, r->want + 2 * PAGE, PAGE, r->at + 2 * PAGE), SYS(close, memory);
 			if (r->patchesLeaf) protect(r, RWX);
 			return;
 		}
