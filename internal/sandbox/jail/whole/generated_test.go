@@ -164,6 +164,19 @@ func TestGeneratedCodeIsPinnedOrElseStopsTheCheck(t *testing.T) {
 	}
 }
 
+func TestAGeneratedEstimateHasTheDigitsThatItHasAtHome(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	executable := jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread")
+	b := must(Gather(executable, nil, "advance", 1, memoryBytes))
+	b.Estimates = must(image.ParseEstimates(image.LabsEstimates()))
+	p, atHome := must(Load(b, memoryBytes, time.Hour)), string(must(exec.Command(executable, "reciprocal").Output()))
+	usual, checked := endingOf(t, p, newJob(chunk.Map{}, "reciprocal"), func(*instance) {}), checkedEndingOf(t, p, "reciprocal")
+	if usual.printed != atHome || !usual.equals(checked) {
+		t.Errorf("it printed %q, in the check %q, and at home %q", usual.printed, checked.printed, atHome)
+	}
+}
+
 func TestTheEndOfAStepEndsASpinInGeneratedCode(t *testing.T) {
 	t.Parallel()
 	jailtest.Require(t, jail.Probe())
