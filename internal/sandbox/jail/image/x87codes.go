@@ -50,4 +50,6 @@ func (r *run) checkX87(i instruction) {
 }
 
 // HasUndefinedX87Codes can be true only of a checking translation.
-func (t *Translator) HasUndefinedX87Codes() bool { return t.isChecking() && t.memory[undefinedX87At] != 0 }
+func (t *Translator) HasUndefinedX87Codes() bool {
+	return t.isChecking() && t.memory[undefinedX87At] != 0
+}

@@ -103,7 +103,9 @@ func TestGeneratedCodeHasTheSameStatesHoweverItRunsAndPrintsWhatItDoesOutside(t 
 	jailtest.Require(t, jail.Probe())
 	executable := jailtest.Compile(t, "testdata/generates.c", "-static", "-nostdlib", "-fno-stack-protector", "-fcf-protection=none", "-fno-builtin", "-mno-red-zone")
 	var next, states, crashes atomic.Uint64
-	t.Cleanup(func() { t.Logf("%d programs had %d states, and %d crashed", min(next.Load(), *generators), states.Load(), crashes.Load()) })
+	t.Cleanup(func() {
+		t.Logf("%d programs had %d states, and %d crashed", min(next.Load(), *generators), states.Load(), crashes.Load())
+	})
 	for range min(runtime.GOMAXPROCS(0), 4) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
