@@ -43,8 +43,9 @@ func (s *Supervisor) onlyLong(a *estimate.Attempt, run time.Duration) bool {
 
 // crawls reports whether a run is so slow that it will miss its deadline by far, while its batch has nothing else to do.
 // It is then late at once. Promise 2 leaves only one way round it, which is a trusted worker.
+// On a crowded link its worker may only just have heard of it.
 func (s *Supervisor) crawls(a *estimate.Attempt) bool {
-	return s.isFarBehind(a, min(a.Ran, s.SeenRunning(a))) && s.MayGiveUpEarly(a.Job)
+	return s.isFarBehind(a, min(a.Ran, s.SeenRunning(a))-s.Crowding(a.Worker)) && s.MayGiveUpEarly(a.Job)
 }
 
 // isFarBehind is the first half of that, for a run that has gone on for so long.
