@@ -65,8 +65,8 @@ type attendee struct {
 	notifier notify.Notifier // its orders may have changed
 	end      context.CancelCauseFunc
 
-	conversation *nodeside.Conversation // belongs to the attending goroutine
-	times        timeline.Stream        // likewise
+	conversation *nodeside.Conversation // belongs to the attending goroutine, but for its Uplink
+	times        timeline.Stream        // belongs to it too
 	warned       bool                   // its latest orders have a notice; likewise
 	milestone    string                 // the latest that it was sent; likewise
 	toldAt       time.Time

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/network/identity"
@@ -46,15 +47,18 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		return "", errEnrolAgain
 	}
 	recogniseWorker(ctx, worker, party)
+	a := f.attendees.find(worker)
 	switch account := f.account(worker); {
 	case account.effort.Wait(ctx) != nil:
 		return "", apierror.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
 	case !upload && !isInput:
 		return "", errors.New("that is no input of yours")
-	case upload && f.attendees.find(worker) == nil:
+	case upload && a == nil:
 		return "", apierror.Unavailable("upload to the node that you attend")
 	case upload && !f.mayUpload(worker, d, size):
 		return "", errors.New("no such state was asked for")
+	case upload:
+		a.conversation.Uplink.Begin(string(d[:]), size, time.Now())
 	}
 	return strconv.Itoa(int(worker)), nil
 }
@@ -98,9 +102,10 @@ func (f *Fleet) Barred(peer identity.Peer) (err error) {
 }
 
 // Uploading takes an upload's progress as a sign of life, if AuthorizeBlob named the uploader.
-func (f *Fleet) Uploading(uploader string, _ blob.Digest, _ int64) {
+func (f *Fleet) Uploading(uploader string, d blob.Digest, receivedBytes int64) {
 	if id, isWorker := workerOf(uploader); isWorker {
 		if a := f.attendees.find(id); a != nil {
+			a.conversation.Uplink.Arrived(string(d[:]), receivedBytes, time.Now())
 			a.uploading.Store(true)
 			a.wake()
 		}
@@ -129,6 +134,9 @@ func (f *Fleet) startsFrom(worker uint32, d blob.Digest) (starts bool) {
 func (f *Fleet) HasSent(uploader string, d blob.Digest) {
 	if id, isWorker := workerOf(uploader); isWorker {
 		f.account(id).noteSent(d)
+		if a := f.attendees.find(id); a != nil {
+			a.conversation.Uplink.Ended(string(d[:]), time.Now())
+		}
 	}
 }
 

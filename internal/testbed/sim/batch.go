@@ -182,9 +182,14 @@ func (n *Night) Took(name string) time.Duration {
 // noteEnds notes which batches have just become whole: every job has ended, and every recall and download.
 func (n *Night) noteEnds() {
 	for _, b := range n.batches {
-		if live := n.Ledger().Batch(b.id); b.whole == Forever && b.downloads == 0 && (live == nil || !ledger.Working(live.Batch)) {
+		if live := n.Ledger().Batch(b.id); b.whole == Forever && b.downloads == 0 && (live == nil || !ledger.Working(live.Batch) && !n.awaitsVerdict(live)) {
 			b.whole = n.now
 			n.meter.openBatches--
 		}
 	}
+}
+
+// awaitsVerdict reports whether a lab that downloads must still wait, since a verdict may recall what it has.
+func (n *Night) awaitsVerdict(b *ledger.Batch) bool {
+	return n.network.downloaded != nil && len(ledger.ReadHearings(n.Store, b.Id)) > 0
 }

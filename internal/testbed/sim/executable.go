@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ const (
 	workPerByte    = time.Duration(meanSpeed * float64(20*time.Nanosecond))
 	// The referee may take a disputed step twice, and hashes the state each time.
 	stepsPerRuling = 4
+	// A step in the checking translation takes as long as this many. The leader allows for twice that.
+	checkingTakes = 4
 )
 
 // A bill is what an answer costs. Work is in time at speed 1.
@@ -68,6 +71,16 @@ func executableBill(spec *pb.Spec, ask *pb.Ask, run time.Duration, speed float64
 	}
 	b.referee += time.Duration(b.uploadedBytes) * workPerByte
 	return b
+}
+
+// leadUpWork is for a worker that cannot repeat its own step, as after a flipped bit. Before it owns up to that, it takes the
+// stretch's earlier steps in the checking translation.
+func leadUpWork(spec *pb.Spec, ruling *pb.Ruling, run time.Duration) time.Duration {
+	layout, _ := trace.LayoutOf(spec)
+	if program.KindOf(spec) != program.Executable || ruling.GetKind() != pb.VerdictKind_VERDICT_KIND_WRONG_STEP || ruling.InAbsence || len(ruling.Claimed) == sha256.Size {
+		return 0
+	}
+	return checkingTakes * run / time.Duration(ledgertest.Length(spec)) * time.Duration(ruling.Step-layout.Stretch(ruling.Step).First)
 }
 
 // deliveryBill is executableBill for the delivery of a job that does run to its exit. The ledger has then drawn the sample

@@ -90,10 +90,10 @@ func (w *Worker) attendToHints(r *run) {
 		if hint := h.toGive[0]; !h.uploading && r.Open() {
 			h.uploading = true
 			r.Skip(0, w.timeToHandle(r))
-			w.upload(w.hintBytes(r), 0, func() {
+			w.upload(&upload{bytes: w.hintBytes(r), done: func() {
 				h.uploading = false
 				w.planner.Hinted(r.id, hint)
-			})
+			}})
 		}
 	}
 	leapt := false

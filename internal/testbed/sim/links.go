@@ -83,39 +83,62 @@ type pipe struct {
 
 type transfer struct {
 	endsAt float64 // a value of served
-	done   func()
+	of     *passage
 }
 
-// move sends bytes through all the pipes at once, and calls done when the slowest has carried them.
-// It returns a function that says how many have arrived.
+// A passage is some bytes that go through several pipes at once.
+type passage struct {
+	*Night
+	bytes int64
+	pipes []*pipe
+	from  []float64 // what each had served before
+	left  int       // those that have yet to carry it all
+	done  func()
+}
+
+// move is pass for bytes that nobody stops. It returns [passage.moved].
 func (n *Night) move(bytes int64, done func(), pipes ...*pipe) (moved func() int64) {
-	left, from := 1, make([]float64, len(pipes))
-	arrived := func() {
-		if left--; left == 0 {
-			done()
-		}
-	}
-	for j, p := range pipes {
+	return n.pass(bytes, done, pipes...).moved
+}
+
+// pass calls done when the slowest pipe has carried the bytes.
+func (n *Night) pass(bytes int64, done func(), pipes ...*pipe) *passage {
+	g := &passage{Night: n, bytes: bytes, left: 1, done: done}
+	for _, p := range pipes {
 		if p.bytesPerSecond > 0 && bytes > 0 {
-			left++
 			p.advance(n.now)
-			from[j] = p.served
-			t := transfer{p.served + float64(bytes), arrived}
+			g.left, g.pipes, g.from = g.left+1, append(g.pipes, p), append(g.from, p.served)
+			t := transfer{p.served + float64(bytes), g}
 			i, _ := slices.BinarySearchFunc(p.transfers, t, func(a, b transfer) int { return cmp.Compare(a.endsAt, b.endsAt) })
 			p.transfers = slices.Insert(p.transfers, i, t)
 			n.awaitFirst(p)
 		}
 	}
-	arrived()
-	return func() int64 {
-		least := bytes
-		for j, p := range pipes {
-			if p.bytesPerSecond > 0 && left > 0 {
-				p.advance(n.now)
-				least = min(least, int64(p.served-from[j]))
-			}
-		}
-		return least
+	g.carried()
+	return g
+}
+
+func (g *passage) carried() {
+	if g.left--; g.left == 0 {
+		g.done()
+	}
+}
+
+// moved says how many bytes have arrived.
+func (g *passage) moved() int64 {
+	least := g.bytes
+	for i := 0; i < len(g.pipes) && g.left > 0; i++ {
+		g.pipes[i].advance(g.now)
+		least = min(least, int64(g.pipes[i].served-g.from[i]))
+	}
+	return least
+}
+
+func (g *passage) stop() {
+	for _, p := range g.pipes {
+		p.advance(g.now)
+		p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return t.of == g })
+		g.awaitFirst(p)
 	}
 }
 
@@ -138,7 +161,7 @@ func (n *Night) awaitFirst(p *pipe) {
 			first := p.transfers[0]
 			p.transfers = p.transfers[1:]
 			n.awaitFirst(p)
-			first.done()
+			first.of.carried()
 		}
 	})
 }
@@ -150,48 +173,6 @@ func (w *Worker) inThisLife(tell func()) func() {
 		if w.life == life {
 			w.ending(0, tell)
 		}
-	}
-}
-
-// upload puts some bytes on the worker's uplink, behind any that are there, and calls done when they are stored,
-// and a node has those that it must judge.
-func (w *Worker) upload(bytes, judgedBytes int64, done func()) {
-	if bytes == 0 || w.home != nil {
-		done()
-		return
-	}
-	w.uplinkFreeAt = max(w.uplinkFreeAt, w.now) + time.Duration(float64(bytes)*float64(time.Second)/(cmp.Or(w.UpMbit, usualUpMbit)*bytesPerMbit))
-	if w.network.NodeMbit == 0 && w.network.BucketMbit == 0 && w.Site == nil {
-		w.ending(w.uplinkFreeAt-w.now, done)
-		return
-	}
-	sentAt := w.uplinkFreeAt
-	w.uploads++
-	stored := w.inThisLife(func() { w.ending(sentAt-w.now, done) })
-	route := []*pipe{&w.network.in}
-	if w.network.Bucket {
-		route[0] = &w.network.toBucket
-	}
-	if w.Site != nil {
-		route = append(route, &w.Site.out)
-	}
-	w.move(bytes, func() {
-		w.spread(bytes, judgedBytes, func() {
-			w.uploads--
-			stored()
-		})
-	}, route...)
-}
-
-// uploading reports whether a node can see bytes of the worker's arriving.
-func (w *Worker) uploading() bool { return w.now < w.uplinkFreeAt || w.uploads > 0 }
-
-// spread has the node that took some bytes make them durable, or read from the bucket those that it judges.
-func (n *Night) spread(bytes, judgedBytes int64, done func()) {
-	if n.network.Bucket {
-		n.move(judgedBytes, done, &n.network.in)
-	} else {
-		n.move((realNodes-1)*bytes, done, &n.network.out, &n.network.in)
 	}
 }
 

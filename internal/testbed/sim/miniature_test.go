@@ -86,13 +86,19 @@ func (m miniatureMachine) join(n *Night) {
 
 func (m miniature) batch(name string, b miniatureBatch) Batch {
 	const stepsPerSecond = 256
+	const leastLimitBytes = 64 << 20 // that `program add` gives
 	return Batch{
 		Name: name, Jobs: len(b.Jobs), Jail: m.Jail, StartUp: atSpeedOne(m.StartUp), SharedBytes: m.SharedBytes,
 		Executable: m.Executable, Trial: atSpeedOne(m.TrialSeconds), StepTime: atSpeedOne(cmp.Or(m.StepSeconds, 1)),
 		RunOf:      func(i int) time.Duration { return atSpeedOne(b.Jobs[i].Seconds) },
 		DeclaredOf: func(i int) time.Duration { return seconds(b.Jobs[i].Declared) },
 		StepsOf:    func(i int) uint64 { return uint64(b.Jobs[i].Seconds * stepsPerSecond) },
-		SizesOf:    func(i int) (int64, int64) { return b.Jobs[i].StateBytes, b.Jobs[i].OutputBytes },
+		Shape: func(_ int, spec *pb.Spec) {
+			if m.Executable { // a worker then makes and sends one such answer at a time
+				spec.Bundle.MemoryBytes, spec.Bundle.DiskBytes = max(spec.Bundle.MemoryBytes, leastLimitBytes), max(spec.Bundle.DiskBytes, leastLimitBytes)
+			}
+		},
+		SizesOf: func(i int) (int64, int64) { return b.Jobs[i].StateBytes, b.Jobs[i].OutputBytes },
 	}
 }
 

@@ -37,7 +37,9 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, accused *
 		if program.KindOf(task.Spec) == program.Executable && ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
 			return finding, deliveryBill(task, ask.Question, n.RunTime(task.Spec), speed, size), err
 		}
-		return finding, executableBill(task.Spec, ask, n.RunTime(task.Spec), speed, size), err
+		cost := executableBill(task.Spec, ask, n.RunTime(task.Spec), speed, size)
+		cost.worker += leadUpWork(task.Spec, finding.GetRuling(), n.RunTime(task.Spec))
+		return finding, cost, err
 	}
 	parts := time.Duration(labStretches)
 	if ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_SECTION {

@@ -144,6 +144,9 @@ func (w *Worker) stop(id workerside.ID) {
 	if p := w.endPiece(id); p != nil {
 		p.since = 0
 	}
+	if delete(w.replying, id); w.dropUpload(id) != nil {
+		w.ending(0, func() { w.planner.Stopped(id) })
+	}
 	i := slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })
 	if i < 0 {
 		return
@@ -172,11 +175,34 @@ func (w *Worker) reply(a workerside.Reply) {
 	}
 	trace.SignAnswer(w.disk.key, a.Task, a.Ask, answer)
 	_, cost, _ := w.examine(a.Task, a.Ask, answer, nil, w.Speed)
-	making := time.Duration(float64(cost.worker) / w.Speed)
+	making := w.besideRuns(time.Duration(float64(cost.worker) / w.Speed))
 	w.allowForRebuilding(a.Task, making)
+	w.replying[a.ID] = true
 	w.ending(w.upTo(10*time.Millisecond)+making, func() {
-		w.upload(cost.uploadedBytes, cost.uploadedBytes-w.outputBytes(a), func() { w.planner.Replied(a.ID, answer, nil) })
+		u := &upload{reply: a.ID, bytes: cost.uploadedBytes, judgedBytes: cost.uploadedBytes - w.outputBytes(a)}
+		if u.done = func() { w.planner.Replied(a.ID, answer, nil) }; w.replying[a.ID] {
+			w.upload(u)
+		} else {
+			u.done()
+		}
+		delete(w.replying, a.ID)
 	})
+}
+
+// besideRuns returns how long some work takes that has no slot. If no core is idle, it takes its time from the runs.
+func (w *Worker) besideRuns(work time.Duration) time.Duration {
+	busy := 0
+	for _, r := range w.runs {
+		busy += resources.Slots(r.Task.Spec, w.Slots)
+	}
+	if busy < w.Slots || work == 0 || w.Behaviour != nil {
+		return work
+	}
+	delay := work / time.Duration(busy)
+	for _, r := range w.runs {
+		r.Skip(0, delay)
+	}
+	return work + delay
 }
 
 // damage returns the disk as a loss of power may leave it: trace files are not synced.

@@ -88,6 +88,7 @@ func (s *stream) hear(r *pb.Report) {
 		commands = append(commands, ledgertest.Command(hint))
 	}
 	n.post(commands...)
+	s.worker.showUpload()
 	s.heartbeat = s.conversation.Heartbeat(s.worker.uploading())
 	if s.heartbeat != nil {
 		s.heartbeat.HeldUp = slices.Clone(s.worker.rebuilding)

@@ -42,7 +42,8 @@ type Worker struct {
 	cutUntil     time.Duration // from every node
 	fullUntil    time.Duration // its disk
 	uplinkFreeAt time.Duration
-	uploads      int // that wait for the nodes' links
+	uploads      []*upload
+	spreading    int // uploads that the nodes are copying
 	downlink     pipe
 	inputs       inputs
 	sentBytes    uint64
@@ -53,8 +54,9 @@ type Worker struct {
 	stream     *stream
 	dials      int
 	runs       []*run
-	pieces     []*piece // under way
-	rebuilding []uint64 // the attempts whose states it is
+	pieces     []*piece               // under way
+	rebuilding []uint64               // the attempts whose states it is
+	replying   map[workerside.ID]bool // the answers that it is making, and that are still wanted
 	alarm      alarm
 }
 
@@ -146,7 +148,7 @@ func (w *Worker) Up() {
 	if w.limits.Time > 0 {
 		config.Deadline = w.clock().Add(w.limits.Time)
 	}
-	w.planner, w.pieces = workerside.New(config), nil
+	w.planner, w.pieces, w.replying = workerside.New(config), nil, map[workerside.ID]bool{}
 	w.host = &gang.Host{Machine: w.Machine, World: w.Night, Name: w.name, Send: w.send, Quit: w.HangUp}
 	w.host.Start()
 	if w.disk.key == nil || w.home != nil {
@@ -198,6 +200,9 @@ func (w *Worker) crash(loses float64, hangsUp bool) {
 		}
 	}
 	w.host.Stop()
+	for len(w.uploads) > 0 {
+		w.dropUpload(w.uploads[0].reply)
+	}
 	if w.stream != nil && hangsUp {
 		w.stream.hangUpOnNode()
 	}

@@ -190,7 +190,9 @@ type Heartbeat struct {
 	HeldUp []uint64 `protobuf:"varint,6,rep,packed,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// Attempts whose answer came, and which the node was not fit to judge, as when it
 	// ran out of memory. A hostile state can cause that, so their timeouts go on.
-	Unjudged      []uint64 `protobuf:"varint,7,rep,packed,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Unjudged []uint64 `protobuf:"varint,7,rep,packed,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// Absent until the worker has sent this node a blob.
+	Uplink        *Uplink `protobuf:"bytes,730,opt,name=uplink,proto3" json:"uplink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,85 @@ func (x *Heartbeat) GetUnjudged() []uint64 {
 	return nil
 }
 
+func (x *Heartbeat) GetUplink() *Uplink {
+	if x != nil {
+		return x.Uplink
+	}
+	return nil
+}
+
+// Uplink is what a node has seen of a worker's uploads.
+type Uplink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero until some bytes have arrived.
+	BytesPerSecond uint64 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// Those that are under way, and what they still lack.
+	Uploads   uint32 `protobuf:"varint,2,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	LeftBytes uint64 `protobuf:"varint,3,opt,name=left_bytes,json=leftBytes,proto3" json:"left_bytes,omitempty"`
+	// The size of the latest to begin.
+	BlobBytes     uint64 `protobuf:"varint,4,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uplink) Reset() {
+	*x = Uplink{}
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uplink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uplink) ProtoMessage() {}
+
+func (x *Uplink) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
+func (*Uplink) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Uplink) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Uplink) GetUploads() uint32 {
+	if x != nil {
+		return x.Uploads
+	}
+	return 0
+}
+
+func (x *Uplink) GetLeftBytes() uint64 {
+	if x != nil {
+		return x.LeftBytes
+	}
+	return 0
+}
+
+func (x *Uplink) GetBlobBytes() uint64 {
+	if x != nil {
+		return x.BlobBytes
+	}
+	return 0
+}
+
 type ListPresentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -282,7 +363,7 @@ type ListPresentRequest struct {
 
 func (x *ListPresentRequest) Reset() {
 	*x = ListPresentRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +375,7 @@ func (x *ListPresentRequest) String() string {
 func (*ListPresentRequest) ProtoMessage() {}
 
 func (x *ListPresentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +388,7 @@ func (x *ListPresentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPresentRequest.ProtoReflect.Descriptor instead.
 func (*ListPresentRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{4}
 }
 
 type ListPresentResponse struct {
@@ -320,7 +401,7 @@ type ListPresentResponse struct {
 
 func (x *ListPresentResponse) Reset() {
 	*x = ListPresentResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +413,7 @@ func (x *ListPresentResponse) String() string {
 func (*ListPresentResponse) ProtoMessage() {}
 
 func (x *ListPresentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +426,7 @@ func (x *ListPresentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPresentResponse.ProtoReflect.Descriptor instead.
 func (*ListPresentResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListPresentResponse) GetSlots() map[uint32]uint32 {
@@ -364,7 +445,7 @@ type ListRunningRequest struct {
 
 func (x *ListRunningRequest) Reset() {
 	*x = ListRunningRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +457,7 @@ func (x *ListRunningRequest) String() string {
 func (*ListRunningRequest) ProtoMessage() {}
 
 func (x *ListRunningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +470,7 @@ func (x *ListRunningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunningRequest.ProtoReflect.Descriptor instead.
 func (*ListRunningRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListRunningRequest) GetAttempts() []uint64 {
@@ -412,7 +493,7 @@ type ListRunningResponse struct {
 
 func (x *ListRunningResponse) Reset() {
 	*x = ListRunningResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +505,7 @@ func (x *ListRunningResponse) String() string {
 func (*ListRunningResponse) ProtoMessage() {}
 
 func (x *ListRunningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +518,7 @@ func (x *ListRunningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunningResponse.ProtoReflect.Descriptor instead.
 func (*ListRunningResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRunningResponse) GetRunning() map[uint64]*v1.Running {
@@ -471,7 +552,7 @@ type PeekRequest struct {
 
 func (x *PeekRequest) Reset() {
 	*x = PeekRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +564,7 @@ func (x *PeekRequest) String() string {
 func (*PeekRequest) ProtoMessage() {}
 
 func (x *PeekRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +577,7 @@ func (x *PeekRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeekRequest.ProtoReflect.Descriptor instead.
 func (*PeekRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeekRequest) GetWorker() uint32 {
@@ -523,7 +604,7 @@ type PeekResponse struct {
 
 func (x *PeekResponse) Reset() {
 	*x = PeekResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +616,7 @@ func (x *PeekResponse) String() string {
 func (*PeekResponse) ProtoMessage() {}
 
 func (x *PeekResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +629,7 @@ func (x *PeekResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeekResponse.ProtoReflect.Descriptor instead.
 func (*PeekResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeekResponse) GetPrinted() *v1.Printed {
@@ -578,7 +659,7 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
 	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
 	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\x12\x1e\n" +
-	"\vout_of_time\x18\x03 \x03(\rR\toutOfTime\"\xf0\x01\n" +
+	"\vout_of_time\x18\x03 \x03(\rR\toutOfTime\"\xa2\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
@@ -586,7 +667,15 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x03(\v2\x15.twinstep.v1.ProgressR\bprogress\x12\x1c\n" +
 	"\tanswering\x18\x05 \x03(\x04R\tanswering\x12\x17\n" +
 	"\aheld_up\x18\x06 \x03(\x04R\x06heldUp\x12\x1a\n" +
-	"\bunjudged\x18\a \x03(\x04R\bunjudged\"\x14\n" +
+	"\bunjudged\x18\a \x03(\x04R\bunjudged\x120\n" +
+	"\x06uplink\x18\xda\x05 \x01(\v2\x17.twinstep.ledger.UplinkR\x06uplink\"\x8a\x01\n" +
+	"\x06Uplink\x12(\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x18\n" +
+	"\auploads\x18\x02 \x01(\rR\auploads\x12\x1d\n" +
+	"\n" +
+	"left_bytes\x18\x03 \x01(\x04R\tleftBytes\x12\x1d\n" +
+	"\n" +
+	"blob_bytes\x18\x04 \x01(\x04R\tblobBytes\"\x14\n" +
 	"\x12ListPresentRequest\"\x96\x01\n" +
 	"\x13ListPresentResponse\x12E\n" +
 	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x1a8\n" +
@@ -635,60 +724,62 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
 	(*Heartbeat)(nil),            // 2: twinstep.ledger.Heartbeat
-	(*ListPresentRequest)(nil),   // 3: twinstep.ledger.ListPresentRequest
-	(*ListPresentResponse)(nil),  // 4: twinstep.ledger.ListPresentResponse
-	(*ListRunningRequest)(nil),   // 5: twinstep.ledger.ListRunningRequest
-	(*ListRunningResponse)(nil),  // 6: twinstep.ledger.ListRunningResponse
-	(*PeekRequest)(nil),          // 7: twinstep.ledger.PeekRequest
-	(*PeekResponse)(nil),         // 8: twinstep.ledger.PeekResponse
-	nil,                          // 9: twinstep.ledger.ListPresentResponse.SlotsEntry
-	nil,                          // 10: twinstep.ledger.ListRunningResponse.RunningEntry
-	nil,                          // 11: twinstep.ledger.ListRunningResponse.NodesEntry
-	nil,                          // 12: twinstep.ledger.ListRunningResponse.OfflineEntry
-	(*v1.SlotCount)(nil),         // 13: twinstep.v1.SlotCount
-	(*v1.Capacity)(nil),          // 14: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 15: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 16: twinstep.v1.Printed
-	(*v1.Running)(nil),           // 17: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 18: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 19: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 20: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 21: twinstep.v1.ListWaitsResponse
+	(*Uplink)(nil),               // 3: twinstep.ledger.Uplink
+	(*ListPresentRequest)(nil),   // 4: twinstep.ledger.ListPresentRequest
+	(*ListPresentResponse)(nil),  // 5: twinstep.ledger.ListPresentResponse
+	(*ListRunningRequest)(nil),   // 6: twinstep.ledger.ListRunningRequest
+	(*ListRunningResponse)(nil),  // 7: twinstep.ledger.ListRunningResponse
+	(*PeekRequest)(nil),          // 8: twinstep.ledger.PeekRequest
+	(*PeekResponse)(nil),         // 9: twinstep.ledger.PeekResponse
+	nil,                          // 10: twinstep.ledger.ListPresentResponse.SlotsEntry
+	nil,                          // 11: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 12: twinstep.ledger.ListRunningResponse.NodesEntry
+	nil,                          // 13: twinstep.ledger.ListRunningResponse.OfflineEntry
+	(*v1.SlotCount)(nil),         // 14: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 15: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 16: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 17: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 18: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 19: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 20: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 21: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 22: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	13, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
-	14, // 2: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	15, // 3: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
-	9,  // 4: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	10, // 5: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
-	11, // 6: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	12, // 7: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
-	16, // 8: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	17, // 9: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	17, // 10: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
-	0,  // 11: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	3,  // 12: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	18, // 13: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	19, // 14: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	5,  // 15: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	7,  // 16: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	1,  // 17: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	4,  // 18: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	20, // 19: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	21, // 20: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	6,  // 21: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	8,  // 22: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	15, // 2: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	16, // 3: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	3,  // 4: twinstep.ledger.Heartbeat.uplink:type_name -> twinstep.ledger.Uplink
+	10, // 5: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
+	11, // 6: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	12, // 7: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	13, // 8: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
+	17, // 9: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	18, // 10: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	18, // 11: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
+	0,  // 12: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	4,  // 13: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	19, // 14: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	20, // 15: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	6,  // 16: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	8,  // 17: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 18: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	5,  // 19: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	21, // 20: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	22, // 21: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	7,  // 22: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	9,  // 23: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -703,7 +794,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

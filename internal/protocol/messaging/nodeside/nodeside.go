@@ -49,12 +49,15 @@ type Conversation struct {
 	Waves *Waves
 	// Certificate is the worker's. The caller sets it.
 	Certificate []byte
+	// Uplink is for the caller to tell of the worker's uploads, from any goroutine.
+	Uplink Uplink
 
 	worker uint32
 	key    ed25519.PublicKey
 
 	// From the latest report.
 	heard    uint64
+	heardAt  time.Time
 	capacity *pb.Capacity
 	held     map[uint64]bool
 	progress []*pb.Progress
@@ -130,7 +133,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 		return news
 	}
 	d.hearTransfers(r.Capacity)
-	d.heard, d.capacity = r.Seq, r.Capacity
+	d.heard, d.heardAt, d.capacity = r.Seq, now, r.Capacity
 	if c := d.capacity; c != nil && !platform.Plausible(c.Platforms) {
 		c.Platforms = nil // they go to the leader with every heartbeat
 	}
@@ -282,7 +285,7 @@ func (d *Conversation) Heartbeat(uploading bool) *ledgerpb.Heartbeat {
 	if d.heard == 0 {
 		return nil
 	}
-	p := &ledgerpb.Heartbeat{Worker: d.worker, Capacity: d.capacity, Progress: d.progress}
+	p := &ledgerpb.Heartbeat{Worker: d.worker, Capacity: d.capacity, Progress: d.progress, Uplink: d.Uplink.read(d.heardAt)}
 	for it := range d.inHand {
 		if d.drops[it] < maxDrops {
 			p.Answering = append(p.Answering, it.attempt)

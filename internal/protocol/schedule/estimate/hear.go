@@ -1,6 +1,7 @@
 package estimate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,6 +87,8 @@ func (s *State) hearProgress(w *Worker, p *pb.Progress) (news bool) {
 type traffic struct {
 	receivedAt, sentAt time.Duration
 	received, sent     uint64 // bytes
+	// Uplink is the latest that a node has seen of its uploads, or nil.
+	Uplink *ledgerpb.Uplink
 }
 
 // A Download is what an attempt may have to wait for. Its worker fetches for the attempts ahead of it first.
@@ -167,6 +170,7 @@ func (s *State) HearWorker(w *Worker, node uint32, beat *ledgerpb.Heartbeat) (ne
 	news = !w.Present || w.Uneasy || w.Slots != slots || w.draining != c.GetDraining() || c.GetPreparing() || len(beat.HeldUp) > 0 ||
 		len(beat.Progress) < w.Slots || len(beat.Progress) != len(w.Queue)
 	s.hearTraffic(w, c)
+	w.Uplink = cmp.Or(beat.Uplink, w.Uplink)
 	w.Node, w.Present, w.HeardAt, w.Capacity, w.draining, w.Slots = node, true, s.Now, c, c.GetDraining(), slots
 	for _, a := range w.Attempts {
 		if a.HeldUp || s.Now < w.ExcusedUntil {

@@ -95,11 +95,11 @@ func (s *Supervisor) checkAnswers(w *estimate.Worker) {
 		} else if s.overdue(w, a, s.Now-a.Since, limit) && !w.Present && a.Purpose == view.Disputing && !a.Is(view.Bypassed) && s.hasWitness(a) {
 			// Its root is judged in its absence first. If that refutes it, the question stays open.
 			a.Since += estimate.Scale(limit, shareOfWaitAfterSilence)
-			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
+			s.bypass(a)
 		} else if s.overdue(w, a, waited, limit) || s.overdue(w, a, s.Now-max(a.Began, a.UnsentAt), limit+onItsWay) {
 			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial, Unjudged: a.Unjudged}}})
-		} else {
-			s.bypassIfLate(w, a, usualMaking, usualUploading)
+		} else if s.isLate(w, a, usualMaking, usualUploading) || s.otherIsQuicker(w, a, asks, timeToAnswer(a, usualRun(a))-a.Job.Handling) {
+			s.bypass(a)
 		}
 	}
 	if evasive != w.Evasive {
@@ -184,15 +184,15 @@ func usualUpload(a *estimate.Attempt) time.Duration {
 	return estimate.TimeToMove(trace.MaxReruns*resources.StateBytes(a.Job.Spec)+a.Job.Spec.Bundle.GetDiskBytes(), estimate.UsualLinkBytesPerSecond)
 }
 
-// bypassIfLate has a job go on without an answer that is late. making and uploading are the
+// isLate reports whether a job should go on without an answer. making and uploading are the
 // times that a usual worker needs for it. A slower one loses nothing, since its question stays open.
-func (s *Supervisor) bypassIfLate(w *estimate.Worker, a *estimate.Attempt, making, uploading time.Duration) {
+func (s *Supervisor) isLate(w *estimate.Worker, a *estimate.Attempt, making, uploading time.Duration) bool {
 	if w.Trusted && (w.Present || a.Job.Recalled) && a.Purpose == view.Witnessing {
-		return // no other witness would be quicker, and in a recall only a second replay could take its place
+		return false // no other witness would be quicker, and in a recall only a second replay could take its place
 	}
 	q := a.Job.LiveQueue()
 	if q == nil || !s.NearsEnd(a.Job) && !s.hasLeft(w, a) && !s.outlastsSlowLink(a) || a.Is(view.Bypassed) || s.Full() || !holdsUpJob(a) {
-		return
+		return false
 	}
 	late := s.Now - a.Since - s.Timeouts.Delay()
 	if w.Present {
@@ -206,7 +206,7 @@ func (s *Supervisor) bypassIfLate(w *estimate.Worker, a *estimate.Attempt, makin
 		// Half of a job's attempts are kept for the runs that it cannot do without. The
 		// cluster's clock ends the wait for a worker that never finds any of the leaders.
 		if s.findingUs(w) && s.Now-s.At(a.SinceMs) < s.Timeouts.Answer || len(a.Job.Attempts) >= view.MaxAttempts/2 {
-			return
+			return false
 		}
 		if !w.Present {
 			late = max(late, s.Now-s.At(a.SinceMs)-s.Timeouts.Answer)
@@ -220,9 +220,11 @@ func (s *Supervisor) bypassIfLate(w *estimate.Worker, a *estimate.Attempt, makin
 			late -= usualRun(a) / 2
 		}
 	}
-	if late >= 0 {
-		s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
-	}
+	return late >= 0
+}
+
+func (s *Supervisor) bypass(a *estimate.Attempt) {
+	s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
 }
 
 // hasLeft reports whether a worker has been away for so long that its job should look elsewhere for the answer. Its timeout allows

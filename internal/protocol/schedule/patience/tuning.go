@@ -73,6 +73,8 @@ const (
 	shareOfWaitAfterSilence = 0.25
 	// A side of a dispute is evasive once it has let this share of the time to answer pass.
 	evasiveShare = 0.05
+	// An output's other holder is asked too if it would be this many times as quick. The first has then sent at most half in vain.
+	quickerBy = 2
 	// Answers are not late while they may be waiting behind a backlog of disputes.
 	timePerDispute = time.Millisecond
 	// When the whole fleet is slow to answer, timeouts grow by this many times its lateness.
