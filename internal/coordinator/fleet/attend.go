@@ -280,7 +280,7 @@ func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 }
 
 func (a *attendee) judge(ctx context.Context, answer nodeside.Answer) (*pb.Finding, error) {
-	if !a.hasSentBlobsOf(answer.Answer) {
+	if !a.hasSentBlobsOf(answer) {
 		return nil, errors.New("it names a blob that the worker has not sent to this node")
 	}
 	return a.fleet.referee.Judge(ctx, answer, a.peer, a.party)

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -153,13 +154,12 @@ func workerOf(uploader string) (id uint32, isWorker bool) {
 	return uint32(n), err == nil
 }
 
-// hasSentBlobsOf reports whether the worker has uploaded every blob that its answer names.
-func (a *attendee) hasSentBlobsOf(answer *pb.Answer) bool {
+// hasSentBlobsOf reports whether the worker has uploaded every blob that its answer names, but for those that the other side has.
+func (a *attendee) hasSentBlobsOf(answer nodeside.Answer) bool {
 	if a.peer.Owner == ledger.Referee {
 		return true // the node's own pool writes straight to the store
 	}
-	unsent := func(c *pb.Content) bool {
-		return content.IsBlob(c) && (!content.Valid(c) || !a.account.hasSent(content.Digest(c)))
-	}
-	return !slices.ContainsFunc(answer.States, unsent) && !slices.ContainsFunc(content.PackBlobs(answer), unsent)
+	return !slices.ContainsFunc(answer.Blobs(), func(c *pb.Content) bool {
+		return !answer.IsKept(c) && (!content.Valid(c) || !a.account.hasSent(content.Digest(c)))
+	})
 }

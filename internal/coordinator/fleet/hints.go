@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -14,7 +15,7 @@ import (
 
 // keepHint has a hint logged. Its checker may read its chunks, so the worker must have sent every byte of them, as for an answer.
 func (a *attendee) keepHint(ctx context.Context, c *ledgerpb.AddHint) {
-	if a.hasSentBlobsOf(&pb.Answer{Chunks: c.Hint.Chunks}) && a.fleet.referee.Secure(ctx, c.Hint.Chunks) == nil {
+	if a.hasSentBlobsOf(nodeside.Answer{Answer: &pb.Answer{Chunks: c.Hint.Chunks}}) && a.fleet.referee.Secure(ctx, c.Hint.Chunks) == nil {
 		a.fleet.outbox.add(&ledgerpb.Command{Kind: &ledgerpb.Command_AddHint{AddHint: c}})
 	}
 }

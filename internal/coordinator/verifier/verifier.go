@@ -158,12 +158,22 @@ func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter entrance) (s si
 // finding may go straight to the log.
 func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer, party string) (*pb.Finding, error) {
 	enter := b.lines.toJudge(party, memoryToExamine(answer.Task.Spec, answer.Ask.Question))
-	c := referee.Case{Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate, Load: b.blobs.ReadUpload}
+	c := referee.Case{Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate}
+	c.Load = func(state *pb.Content) ([]byte, error) {
+		if answer.IsKept(state) {
+			return b.blobs.Read(ctx, state)
+		}
+		return b.blobs.ReadUpload(state)
+	}
 	if answer.Ask.Question.GetKind() == pb.QuestionKind_QUESTION_KIND_SECTION {
 		b.ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c.Accused = l.Accused(r, answer.Ask) })
 	}
 	if referee.RunsProgram(answer.Ask.Question) {
-		return b.judgeByRunning(ctx, answer, c, enter)
+		finding, err := b.judgeByRunning(ctx, answer, c, enter)
+		if err != nil {
+			return nil, err
+		}
+		return finding, b.share(ctx, answer, finding)
 	}
 	leave, err := enter(ctx)
 	if err != nil {

@@ -142,7 +142,7 @@ func (t Turn) playRound(d *pb.Dispute, q *pb.Question) {
 func (t Turn) weigh(a *Attempt, f *pb.Finding) {
 	answer(a, f)
 	t.do(Tell{Attempt: a})
-	for _, state := range EvidenceContent(f.Ruling) {
+	for _, state := range FindingContent(f) {
 		t.do(UseBlob{Content: state})
 	}
 	job, d := t.Job, DisputeOf(t.Job, a)

@@ -17,7 +17,7 @@ func (t Turn) ask(a *Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
 }
 
 func (t Turn) withdraw(a *Attempt) {
-	for _, state := range EvidenceContent(a.Finding.GetRuling()) {
+	for _, state := range FindingContent(a.Finding) {
 		t.do(ReleaseBlob{Content: state})
 	}
 	if a.Purpose == Naming {
@@ -25,6 +25,11 @@ func (t Turn) withdraw(a *Attempt) {
 	}
 	withdraw(a)
 	t.do(Tell{Attempt: a})
+}
+
+// FindingContent returns what is kept while a finding waits for the other side's.
+func FindingContent(f *pb.Finding) []*pb.Content {
+	return append(EvidenceContent(f.GetRuling()), f.GetKept()...)
 }
 
 // EvidenceContent returns what a ruling's evidence needs, besides the job's input and program.

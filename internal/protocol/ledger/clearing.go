@@ -61,7 +61,7 @@ func broughtBy(command *ledgerpb.Command) (brought []*pb.Content) {
 		brought = append(brought, bundleOf(c.AddProgram), c.AddProgram.Bundle.GetSoftware())
 	case *ledgerpb.Command_Answered:
 		f := c.Answered.Finding
-		brought = append(game.EvidenceContent(f.GetRuling()), f.GetOutput(), f.GetOpened().GetSnapshot())
+		brought = append(game.FindingContent(f), f.GetOutput(), f.GetOpened().GetSnapshot())
 	case *ledgerpb.Command_AddHint:
 		brought = append(brought, c.AddHint.Hint.GetChunks())
 	}

@@ -54,6 +54,7 @@ type network struct {
 	in, out              pipe // of all nodes
 	toBucket, fromBucket pipe
 	toLab                pipe
+	uploadedBytes        int64
 	downloaded           map[ledger.JobID]bool // or being so
 }
 
@@ -61,7 +62,7 @@ type network struct {
 func (n *Night) Connect(links Network) {
 	nodes := pipe{bytesPerSecond: realNodes * links.NodeMbit * bytesPerMbit}
 	bucket, toLab := pipe{bytesPerSecond: links.BucketMbit * bytesPerMbit}, pipe{bytesPerSecond: links.LabMbit * bytesPerMbit}
-	n.network = network{links, nodes, nodes, bucket, bucket, toLab, map[ledger.JobID]bool{}}
+	n.network = network{links, nodes, nodes, bucket, bucket, toLab, 0, map[ledger.JobID]bool{}}
 }
 
 // fromStore is the link that blobs are read over.

@@ -179,7 +179,7 @@ func (w *Worker) reply(a workerside.Reply) {
 	w.allowForRebuilding(a.Task, making)
 	w.replying[a.ID] = true
 	w.ending(w.upTo(10*time.Millisecond)+making, func() {
-		u := &upload{reply: a.ID, bytes: cost.uploadedBytes, judgedBytes: cost.uploadedBytes - w.outputBytes(a)}
+		u := &upload{reply: a.ID, bytes: cost.uploadedBytes, judgedBytes: cost.uploadedBytes - w.outputBytes(a), digest: blobOf(answer, cost.uploadedBytes).GetSha256()}
 		if u.done = func() { w.planner.Replied(a.ID, answer, nil) }; w.replying[a.ID] {
 			w.upload(u)
 		} else {

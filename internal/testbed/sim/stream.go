@@ -110,7 +110,12 @@ func (s *stream) examine(a nodeside.Answer) {
 		s.conversation.Dropped(a)
 		return
 	}
-	n.later(n.queueCheck(cost.referee), func() { n.post(a.Found(finding)) })
+	n.later(n.queueCheck(cost.referee), func() {
+		if blob := blobOf(a.Answer, cost.uploadedBytes); blob != nil && !finding.Unavailable && nodeside.OtherSideOwes(n.ledger, a.Ask) {
+			finding.Kept = []*pb.Content{blob}
+		}
+		n.post(a.Found(finding))
+	})
 }
 
 func (s *stream) order() {
@@ -127,7 +132,9 @@ func (s *stream) order() {
 	if orders != nil {
 		s.carry(&w.process, func() {
 			if w.stream == s {
-				w.planner.Ordered(w.clock(), w.host.Hear(orders))
+				if w.planner.Ordered(w.clock(), w.host.Hear(orders)) {
+					w.spareUploads(orders.NeedNotSend)
+				}
 				w.act()
 			}
 		})

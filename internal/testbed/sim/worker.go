@@ -43,6 +43,7 @@ type Worker struct {
 	fullUntil    time.Duration // its disk
 	uplinkFreeAt time.Duration
 	uploads      []*upload
+	needNotSend  []*pb.KeptBlob
 	spreading    int // uploads that the nodes are copying
 	downlink     pipe
 	inputs       inputs

@@ -911,9 +911,11 @@ type Orders struct {
 	// has gone wrong, and may never end. It is to fail in its next step, and commit as usual.
 	StopAfter map[uint64]uint64 `protobuf:"bytes,860,rep,name=stop_after,json=stopAfter,proto3" json:"stop_after,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Committed attempts whose job is still open.
-	Keep   []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
-	Asks   []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
-	Probes []*Probe `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
+	Keep []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
+	Asks []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
+	// For some of those asks.
+	NeedNotSend []*KeptBlob `protobuf:"bytes,730,rep,name=need_not_send,json=needNotSend,proto3" json:"need_not_send,omitempty"`
+	Probes      []*Probe    `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	// Most urgent first. The worker keeps their blobs while it has the disk.
 	Stagings []*Staging `protobuf:"bytes,60,rep,name=stagings,proto3" json:"stagings,omitempty"`
 	// Why the worker gets no work, for its owner to read. Empty if it may.
@@ -1046,6 +1048,13 @@ func (x *Orders) GetAsks() []*Ask {
 	return nil
 }
 
+func (x *Orders) GetNeedNotSend() []*KeptBlob {
+	if x != nil {
+		return x.NeedNotSend
+	}
+	return nil
+}
+
 func (x *Orders) GetProbes() []*Probe {
 	if x != nil {
 		return x.Probes
@@ -1116,6 +1125,59 @@ func (x *Orders) GetPeek() uint64 {
 	return 0
 }
 
+// KeptBlob is one that the other side of an attempt's dispute has sent. That attempt's answer may name it with no upload.
+type KeptBlob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptBlob) Reset() {
+	*x = KeptBlob{}
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptBlob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptBlob) ProtoMessage() {}
+
+func (x *KeptBlob) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptBlob.ProtoReflect.Descriptor instead.
+func (*KeptBlob) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeptBlob) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *KeptBlob) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
 // Printed is the end of what a running attempt has printed, by its worker's word.
 type Printed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1128,7 +1190,7 @@ type Printed struct {
 
 func (x *Printed) Reset() {
 	*x = Printed{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1202,7 @@ func (x *Printed) String() string {
 func (*Printed) ProtoMessage() {}
 
 func (x *Printed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1215,7 @@ func (x *Printed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Printed.ProtoReflect.Descriptor instead.
 func (*Printed) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Printed) GetAttempt() uint64 {
@@ -1189,7 +1251,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1263,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1276,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tail) GetData() []byte {
@@ -1304,7 +1366,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xd4\x05\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x90\x06\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1317,7 +1379,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"stop_after\x18\xdc\x06 \x03(\v2\".twinstep.v1.Orders.StopAfterEntryR\tstopAfter\x12\x12\n" +
 	"\x04keep\x18\a \x03(\x04R\x04keep\x12$\n" +
-	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12*\n" +
+	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12:\n" +
+	"\rneed_not_send\x18\xda\x05 \x03(\v2\x15.twinstep.v1.KeptBlobR\vneedNotSend\x12*\n" +
 	"\x06probes\x18\t \x03(\v2\x12.twinstep.v1.ProbeR\x06probes\x120\n" +
 	"\bstagings\x18< \x03(\v2\x14.twinstep.v1.StagingR\bstagings\x12\x16\n" +
 	"\x06notice\x18\n" +
@@ -1331,7 +1394,10 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\x1a<\n" +
 	"\x0eStopAfterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"<\n" +
+	"\bKeptBlob\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"y\n" +
 	"\aPrinted\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
 	"\x06stdout\x18\x02 \x01(\v2\x11.twinstep.v1.TailR\x06stdout\x12)\n" +
@@ -1355,7 +1421,7 @@ func file_twinstep_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_fleet_proto_rawDescData
 }
 
-var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*EnrolRequest)(nil),  // 0: twinstep.v1.EnrolRequest
 	(*EnrolResponse)(nil), // 1: twinstep.v1.EnrolResponse
@@ -1369,51 +1435,53 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Probe)(nil),         // 9: twinstep.v1.Probe
 	(*ProbeResult)(nil),   // 10: twinstep.v1.ProbeResult
 	(*Orders)(nil),        // 11: twinstep.v1.Orders
-	(*Printed)(nil),       // 12: twinstep.v1.Printed
-	(*Tail)(nil),          // 13: twinstep.v1.Tail
-	nil,                   // 14: twinstep.v1.Orders.StopAfterEntry
-	(*Stopwatch)(nil),     // 15: twinstep.v1.Stopwatch
-	(*Commitment)(nil),    // 16: twinstep.v1.Commitment
-	(*Answer)(nil),        // 17: twinstep.v1.Answer
-	(*Spec)(nil),          // 18: twinstep.v1.Spec
-	(*Prefix)(nil),        // 19: twinstep.v1.Prefix
-	(*Content)(nil),       // 20: twinstep.v1.Content
-	(*Task)(nil),          // 21: twinstep.v1.Task
-	(*Ask)(nil),           // 22: twinstep.v1.Ask
+	(*KeptBlob)(nil),      // 12: twinstep.v1.KeptBlob
+	(*Printed)(nil),       // 13: twinstep.v1.Printed
+	(*Tail)(nil),          // 14: twinstep.v1.Tail
+	nil,                   // 15: twinstep.v1.Orders.StopAfterEntry
+	(*Stopwatch)(nil),     // 16: twinstep.v1.Stopwatch
+	(*Commitment)(nil),    // 17: twinstep.v1.Commitment
+	(*Answer)(nil),        // 18: twinstep.v1.Answer
+	(*Spec)(nil),          // 19: twinstep.v1.Spec
+	(*Prefix)(nil),        // 20: twinstep.v1.Prefix
+	(*Content)(nil),       // 21: twinstep.v1.Content
+	(*Task)(nil),          // 22: twinstep.v1.Task
+	(*Ask)(nil),           // 23: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	5,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	15, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
-	16, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	17, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	16, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
+	17, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	18, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
 	6,  // 5: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
 	10, // 6: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
 	8,  // 7: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
-	12, // 8: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
-	18, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
-	19, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
-	19, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
-	20, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
+	13, // 8: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
+	19, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
+	20, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
+	20, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
+	21, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
 	7,  // 13: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
-	18, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	21, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	19, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	22, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
 	8,  // 16: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
-	14, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
-	22, // 18: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	9,  // 19: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 20: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	13, // 21: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	13, // 22: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 23: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 24: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 25: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	11, // 26: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	25, // [25:27] is the sub-list for method output_type
-	23, // [23:25] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
+	23, // 18: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	12, // 19: twinstep.v1.Orders.need_not_send:type_name -> twinstep.v1.KeptBlob
+	9,  // 20: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 21: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	14, // 22: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	14, // 23: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 24: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 25: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 26: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 27: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -1430,7 +1498,7 @@ func file_twinstep_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_fleet_proto_rawDesc), len(file_twinstep_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

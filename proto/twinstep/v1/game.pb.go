@@ -782,7 +782,9 @@ type Finding struct {
 	// The whole state that was asked for. It is proved against the question's prefix.
 	Opened *Opened `protobuf:"bytes,500,opt,name=opened,proto3" json:"opened,omitempty"`
 	// As in the Answer.
-	PausedState   []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
+	PausedState []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
+	// In a dispute: blobs of this answer that the nodes keep, so that the other side need not send the same.
+	Kept          []*Content `protobuf:"bytes,730,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +913,13 @@ func (x *Finding) GetOpened() *Opened {
 func (x *Finding) GetPausedState() []byte {
 	if x != nil {
 		return x.PausedState
+	}
+	return nil
+}
+
+func (x *Finding) GetKept() []*Content {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -1241,7 +1250,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\x97\x04\n" +
+	"lastDigest\"\xc2\x04\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -1259,7 +1268,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"failedStep\x88\x01\x01\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12,\n" +
 	"\x06opened\x18\xf4\x03 \x01(\v2\x13.twinstep.v1.OpenedR\x06opened\x12\"\n" +
-	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedStateB\x0e\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\x12)\n" +
+	"\x04kept\x18\xda\x05 \x03(\v2\x14.twinstep.v1.ContentR\x04keptB\x0e\n" +
 	"\f_failed_step\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
@@ -1348,18 +1358,19 @@ var file_twinstep_v1_game_proto_depIdxs = []int32{
 	13, // 10: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
 	14, // 11: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
 	15, // 12: twinstep.v1.Finding.opened:type_name -> twinstep.v1.Opened
-	1,  // 13: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	12, // 14: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	16, // 15: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	5,  // 16: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	6,  // 17: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	13, // 18: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
-	2,  // 19: twinstep.v1.Evidence.commitment:type_name -> twinstep.v1.Commitment
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 13: twinstep.v1.Finding.kept:type_name -> twinstep.v1.Content
+	1,  // 14: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
+	12, // 15: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	16, // 16: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	5,  // 17: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	6,  // 18: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	13, // 19: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
+	2,  // 20: twinstep.v1.Evidence.commitment:type_name -> twinstep.v1.Commitment
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }

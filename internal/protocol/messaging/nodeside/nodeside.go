@@ -123,6 +123,8 @@ type Answer struct {
 	Held time.Duration
 	// Unjudged is set by the caller, if it drops the answer because this node was not fit to judge it.
 	Unjudged bool
+	// Kept are the blobs of the other side, which it may name without having sent them.
+	Kept []*pb.Content
 }
 
 // Hear takes in a report. Whatever is not about the worker's own attempts, or is
@@ -166,7 +168,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			continue
 		}
 		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {
-			news.answers = append(news.answers, Answer{Answer: a, Task: h.Task(), Ask: h.Ask(), Held: time.Duration(h.HeldMs()) * time.Millisecond})
+			news.answers = append(news.answers, Answer{Answer: a, Task: h.Task(), Ask: h.Ask(), Held: time.Duration(h.HeldMs()) * time.Millisecond, Kept: d.needNotSend(h)})
 		}
 	}
 	for _, f := range r.Failures {

@@ -43,6 +43,7 @@ type question struct {
 
 	upload   ID
 	uploaded bool // to the current node
+	kept     bool // the nodes have its blobs from the other side
 	retryAt  time.Time
 
 	begunAt, refusedAt time.Time
@@ -52,7 +53,7 @@ type question struct {
 }
 
 func (q *question) begun() bool    { return q.reply != None || q.answer != nil }
-func (q *question) sendable() bool { return q.answer != nil && (!q.hasBlobs || q.uploaded) }
+func (q *question) sendable() bool { return q.answer != nil && (!q.hasBlobs || q.uploaded || q.kept) }
 
 func (q *question) largeStateBytes() uint64 {
 	if n := resources.StateBytes(q.task.GetSpec()); n > content.MaxInlineBytes {
@@ -206,7 +207,14 @@ func (a *Planner) traceFor(ask *pb.Ask) ID {
 }
 
 func (a *Planner) planUpload(now time.Time, q *question) {
-	if q.hasBlobs && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
+	lacking := func(c *pb.Content) bool {
+		return content.IsBlob(c) && !slices.ContainsFunc(a.needNotSend, func(k *pb.KeptBlob) bool {
+			return k.Attempt == q.ask.Attempt && bytes.Equal(k.Sha256, c.Sha256)
+		})
+	}
+	if q.kept = q.hasBlobs && !slices.ContainsFunc(q.answer.States, lacking) && !slices.ContainsFunc(content.PackBlobs(q.answer), lacking); q.kept {
+		a.stop(&q.upload)
+	} else if q.hasBlobs && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
 		from := a.traceFor(q.ask)
 		q.upload = a.begin(uploading, from)
 		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), q.answer.Output, len(q.answer.PausedState) > 0, from, q.task, q.ask})

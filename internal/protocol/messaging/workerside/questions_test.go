@@ -185,3 +185,24 @@ func TestAnAnswerThatFitsNoNodeTakesTurnsWithTheOthers(t *testing.T) {
 		t.Error("the only answer is made again")
 	}
 }
+
+func TestBlobsThatTheOtherSideHasSentAreNotUploadedUnlessTheyGoAgain(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	chunks := &pb.Content{Sha256: []byte("chunks"), Size: 1 << 20}
+	ordered := func(needNotSend ...*pb.KeptBlob) {
+		o := ask(9, 1, 1)
+		o.NeedNotSend = needNotSend
+		s.orders(o)
+	}
+	ordered(&pb.KeptBlob{Attempt: 1, Sha256: []byte("others")}, &pb.KeptBlob{Attempt: 2, Sha256: chunks.Sha256})
+	s.Replied(s.ids["reply 1.1"], &pb.Answer{States: []*pb.Content{{}}, Chunks: chunks}, [][]byte{nil})
+	s.expect("reply 1.1, upload")
+	ordered(&pb.KeptBlob{Attempt: 1, Sha256: chunks.Sha256})
+	s.expect("stop upload")
+	s.Uploaded(s.now, s.ids["upload"], false)
+	if s.untilReport(); len(s.last().Answers) != 1 {
+		t.Error("the answer was not sent")
+	}
+	ordered()
+	s.expect("upload")
+}

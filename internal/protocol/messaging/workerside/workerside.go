@@ -52,6 +52,8 @@ type Planner struct {
 	freeing []ID // traces to free once no reply reads them
 	crowded bool // a run waits for memory
 
+	needNotSend []*pb.KeptBlob // by the latest orders
+
 	rest    rest
 	pause   pause
 	leaving leaving
@@ -107,6 +109,7 @@ func (a *Planner) Ordered(now time.Time, o *pb.Orders) bool {
 	a.matchAttempts(now, o, tasks)
 	a.matchHints(o.Hints)
 	a.matchQuestions(o.Asks, tasks)
+	a.needNotSend = o.NeedNotSend
 	a.matchProbes(o.Probes)
 	a.matchStages(o.Stagings)
 	return true
