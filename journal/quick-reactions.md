@@ -1,0 +1,3 @@
+# Which quick reactions pay
+
+## The simulator was too kind
