@@ -42,6 +42,8 @@ Of its 7,500 histories, 3 differed. We had moved the clearing of `Unrepeated` to
 So the recorded histories prove less than their number suggests: they never cancel the audit of an older job, and [never block a recall for want of parties](bugs/b3-reader-1-recall-stayed-blocked.md).
 That fuzzer is now one of the ledger's tests, so it is recorded with the others.
 
+All 54 planted bugs are still caught, by the exhaustive search or by the simulator. The text of 17 had to follow its rule to the game.
+
 One difference is on purpose, and neither set of histories shows it. A silence now queues its job to be settled before it withdraws the question, and not after.
 That changes an order only if the question held the last use of a blob that is also a lost output.
 
@@ -49,12 +51,12 @@ That changes an order only if the question held the last use of a blob that is a
 
 | | 810e1c4c | with [wants](wants.md) | now |
 | --- | --- | --- | --- |
-| writes to a job: in the ledger, in the game | 122, 2 | 122, 2 | **0**, 95 |
+| writes to a job: in the ledger, in the game | 122, 2 | 122, 2 | **0**, 94 |
 | writes to an attempt, a draw or a dispute | | 86, 41 | **0**, 125 |
 | writes of `Audited`, and their files | 13, 7 | 13, 7 | 3, 1 |
 | the same for `Doubted` | 11, 6 | 11, 6 | 3, 1 |
 | the same for `NeedsReplay` | 10, 8 | 10, 8 | 10, 8 |
-| methods of `tx`, and of `Ledger` | 223, 84 | 224, 91 | 126, 70 |
+| methods of `tx`, and of `Ledger` | 223, 84 | 224, 91 | 126, 69 |
 | methods of `Turn`, and those that are events | | | 143, 37 |
 | fields of `Job`, and its booleans | 53, 23 | 52, 22 | 52, 22 |
 | fields of `Attempt`, and its booleans | 69, 19 | 70, 19 | 70, 19 |
