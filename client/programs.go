@@ -32,6 +32,9 @@ type Program struct {
 	// ExpectedSteps is about how many steps an executable's jobs take, or zero if that is
 	// not known. It only sets the first deadlines, and one that is too low does little harm.
 	ExpectedSteps uint64
+	// PeakBytes is about how much memory an executable's jobs take, or zero if that is not known. Workers then set all of
+	// MemoryBytes aside for each. One that is too low costs time, and fails no job.
+	PeakBytes uint64 `json:",omitzero"`
 	// Cores is how many a job of an executable asks for, to run its ranks of MPI side by side. Zero means one.
 	Cores uint32 `json:",omitzero"`
 	// Temporary has it removed when a batch that runs it is dropped. Otherwise it is kept for ever.
@@ -42,7 +45,7 @@ type Program struct {
 
 func (p Program) pack() ([]byte, error) {
 	b := bundle.Bundle{Limits: bundle.DefaultLimits, Builds: p.Builds}
-	b.DiskBytes, b.ExpectedSteps = p.DiskBytes, p.ExpectedSteps
+	b.DiskBytes, b.ExpectedSteps, b.PeakBytes = p.DiskBytes, p.ExpectedSteps, p.PeakBytes
 	if p.Cores > 1 {
 		b.Cores = p.Cores
 	}

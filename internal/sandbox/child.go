@@ -98,6 +98,7 @@ type services struct {
 	print    func(stream int, offset uint64, data []byte)
 	load     func(*pb.Content) ([]byte, error)
 	keeper   trace.Keeper
+	lease    *Lease
 	// stateBytes is the size of the states that it may send.
 	stateBytes uint64
 }
@@ -184,6 +185,8 @@ func (c *child) grant(k kind, request []byte, s *services) error {
 		return c.serveKeeper(k, request, s.keeper)
 	case k == readFile && c.window != nil:
 		c.send(field, number(uint64(len(s.read(request, c.window)))))
+	case k == askMemory && s.lease != nil:
+		return c.serveLease(request, s.lease)
 	case k == readFile:
 		c.send(field, s.read(request, c.buffer))
 	default:

@@ -43,6 +43,7 @@ type guard struct {
 	bundle.Limits
 	wire   *wire
 	native bool
+	lease  farLease
 
 	crossings atomic.Uint64 // into the program and out, so odd while inside
 	cleanup   atomic.Bool   // is due
@@ -66,7 +67,7 @@ func (g *guard) leave() {
 func (g *guard) watch(job trace.Job) (stop func()) {
 	spec, limit := job.Task.GetSpec(), time.Duration(g.StepMs)*time.Millisecond
 	b := bounds{
-		bytes: residentBytes() + g.MemoryBytes + uint64(len(job.Input)) + stateCopies*spec.GetStateBytes() + spareBytes, time: limit,
+		bytes: g.measure() + g.MemoryBytes + uint64(len(job.Input)) + stateCopies*spec.GetStateBytes() + spareBytes, time: limit,
 		tooLarge: fmt.Sprintf("it needs more than its %d MiB of memory", g.MemoryBytes>>20),
 		tooSlow:  fmt.Sprintf("one step took more than its %v, and may never end", limit),
 	}
@@ -97,7 +98,7 @@ func (g *guard) watchLoading(codeBytes int) (stop func()) {
 	over := make(chan struct{})
 	g.enter()
 	go g.patrol(over, bounds{
-		bytes: residentBytes() + memory, time: limit,
+		bytes: g.measure() + memory, time: limit,
 		tooLarge: fmt.Sprintf("loading it needs more than %d MiB of memory", memory>>20),
 		tooSlow:  fmt.Sprintf("loading it takes more than %v", limit.Round(time.Second)),
 	})
@@ -140,12 +141,19 @@ func (g *guard) patrol(over <-chan struct{}, b bounds) {
 			call, used = now, ProcessorTime()
 		}
 		switch {
-		case residentBytes() > b.bytes:
+		case g.measure() > b.bytes:
 			g.halt(b.tooLarge)
 		case call%2 == 1 && ProcessorTime()-used > b.time:
 			g.halt(b.tooSlow)
 		}
 	}
+}
+
+// measure returns the memory that the child holds, and tells its lease how much of that is its own.
+func (g *guard) measure() uint64 {
+	all, shared := residentBytes()
+	g.lease.ownBytes.Store(all - shared)
+	return all
 }
 
 func (g *guard) halt(reason string) {

@@ -25,7 +25,7 @@ type loaded struct {
 // load confines this process, and only then looks into the code.
 func (s *server) load(limits, code []byte, experiment image.Experiment) error {
 	platform, _ := bundle.PlatformOf(code)
-	s.guard, s.loaded = &guard{wire: s.wire, native: platform == bundle.Native}, new(loaded)
+	s.guard, s.loaded = &guard{wire: s.wire, native: platform == bundle.Native, lease: farLease{wire: s.wire}}, new(loaded)
 	residentBytes() // opens its file, which the process cannot do once it is confined
 	if err := errors.Join(json.Unmarshal(limits, &s.guard.Limits), confine(s.guard.native)); err != nil {
 		return err
@@ -60,6 +60,7 @@ func (l *loaded) parse(code []byte, g *guard, experiment image.Experiment) (prog
 	if l.executable, err = whole.LoadExperiment(b, g.MemoryBytes, stepLimit, experiment); err != nil {
 		return nil, err
 	}
+	l.executable.AwaitMemory(g.lease.await)
 	return l.executable, l.executable.Check()
 }
 

@@ -55,18 +55,24 @@ func ProcessorTime() time.Duration {
 
 var statm = sync.OnceValues(func() (*os.File, error) { return os.Open("/proc/self/statm") })
 
-func residentBytes() uint64 {
+// residentBytes returns the memory that this process holds, and the part of it that is a file's or the jail's.
+func residentBytes() (all, shared uint64) {
 	if runtime.GOOS == "darwin" {
-		return uint64(usage().Maxrss) // on Linux, this starts at the parent's
+		return uint64(usage().Maxrss), 0 // on Linux, this starts at the parent's
 	}
 	file, err := statm()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	var line [64]byte
+	var line [128]byte
 	file.ReadAt(line[:], 0)
 	_, rest, _ := bytes.Cut(line[:], []byte(" "))
-	resident, _, _ := bytes.Cut(rest, []byte(" "))
-	pages, _ := strconv.ParseUint(string(resident), 10, 64)
-	return pages * uint64(os.Getpagesize())
+	next := func() uint64 {
+		var field []byte
+		field, rest, _ = bytes.Cut(rest, []byte(" "))
+		pages, _ := strconv.ParseUint(string(field), 10, 64)
+		return pages * uint64(os.Getpagesize())
+	}
+	all = next()
+	return all, min(next(), all)
 }

@@ -17,7 +17,7 @@ func startConnected(cmd *exec.Cmd) (in io.ReadCloser, out io.Writer, err error) 
 }
 
 // On Windows only a module's own memory is bounded, and not that of its compiler.
-func residentBytes() uint64 { return 0 }
+func residentBytes() (all, shared uint64) { return 0, 0 }
 
 // ProcessorTime returns what this process has used, without its children.
 func ProcessorTime() time.Duration {

@@ -37,8 +37,8 @@ func (b *remote) call(ctx context.Context, op kind, job trace.Job, s services, m
 			return nil, err
 		}
 	}
-	s.disk, s.stateBytes = job.Disk, job.Task.GetSpec().GetStateBytes()
-	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, s.describeTrace(), number(uint64(job.Cores))}, more...), &s)
+	s.disk, s.stateBytes, s.lease = job.Disk, job.Task.GetSpec().GetStateBytes(), leaseOf(ctx)
+	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, s.describeTrace(), number(uint64(job.Cores)), number(s.lease.Bytes)}, more...), &s)
 	if err == nil && s.stateBytes+uint64(len(job.Input)) <= maxKeptBytes {
 		b.sandbox.idle.put(b, c)
 	} else {

@@ -105,7 +105,8 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 	if err := proto.Unmarshal(fields[0], job.Task); err != nil {
 		return nil, err
 	}
-	traceFile, more := s.farTrace(fields[2]), fields[4:]
+	traceFile, more := s.farTrace(fields[2]), fields[5:]
+	s.guard.lease.bytes.Store(numberIn(fields[4]))
 	job.Cores = min(int(numberIn(fields[3])), runtime.NumCPU())
 	runtime.GOMAXPROCS(max(job.Cores, 1) + 1) // one is for the guard
 	defer s.guard.watch(job)()

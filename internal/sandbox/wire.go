@@ -35,12 +35,13 @@ const (
 	checkSoftwareOp
 	stepLengthsOp
 
-	// Of the child's requests, only the first four are answered, with a field. If
+	// Of the child's requests, only the first five are answered, with a field. If
 	// the parent cannot grant one, it ends the child.
 	loadBlob // a Content
 	askWish
-	askPiece // its number, and whether the state is the same
-	readFile // a handle, an offset and a size
+	askPiece  // its number, and whether the state is the same
+	askMemory // the bytes that it needs
+	readFile  // a handle, an offset and a size
 	// The next two give the next handle to a file of the job's disk. The trace file has handle 0.
 	openBlob // a Content
 	newDraft

@@ -27,6 +27,9 @@ type keeper struct {
 	unsigned bool
 	// savedToLeave says that the run has its checkpoint for the worker's next life.
 	savedToLeave bool
+	// givesWay says that the run is to be set aside, savingBytes is what that may write, and savedAside that it has (aside.go).
+	givesWay, savedAside bool
+	savingBytes          uint64
 	// shareAt is the age of the run at which its next shared checkpoint is due, as a [time.Duration].
 	shareAt atomic.Int64
 	sharing atomic.Bool
@@ -55,6 +58,8 @@ func (k *keeper) Wish() trace.Wish {
 	case age < signAfter:
 	case k.w.endless(k.run.ID):
 		return trace.AnEnd
+	case k.mustGiveWay():
+		return trace.AnyState
 	case k.estate == nil && leaving && !k.savedToLeave:
 		return trace.AnyState
 	case k.estate != nil && !k.sharing.Load() && (leaving || age >= time.Duration(k.shareAt.Load()) && !k.hinting.Load()):
@@ -67,6 +72,9 @@ func (k *keeper) Wish() trace.Wish {
 
 func (k *keeper) Saved(s trace.Saved) {
 	switch d := k.disk.keepOnlyLatest(); {
+	case k.givesWay:
+		k.savedAside = d != nil && k.file.saveWith(d.File.File, s.State) == nil
+		k.goAside()
 	case d == nil:
 	case k.estate != nil:
 		k.share(d)

@@ -51,9 +51,11 @@ func (w *worker) record(task *pb.Task, from *tracestore.Trace, reservedBytes int
 
 func (r *recording) ran() time.Duration { return time.Since(r.began) + r.inherited }
 
-func (r *recording) save() error {
-	return r.Save(r.task, &pb.Progress{Step: r.step, RunUs: uint64(r.ran().Microseconds())})
+func (r *recording) progress() *pb.Progress {
+	return &pb.Progress{Step: r.step, RunUs: uint64(r.ran().Microseconds())}
 }
+
+func (r *recording) save() error { return r.Save(r.task, r.progress()) }
 
 // saveWith is save, with the snapshot of a state that the run has just reached.
 func (r *recording) saveWith(snapshot *os.File, state uint64) error {

@@ -13,7 +13,19 @@ import (
 )
 
 func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Trace) ending {
-	t, own, err := w.compute(ctx, a, from)
+	w.inputs.MakeRoom()
+	traceFile, err := w.record(a.Task, from, trace.MaxFileBytesWith(a.Task.Spec, a.Checkpoints))
+	if err != nil {
+		return w.failed(ctx, a.ID, a.Task, err)
+	}
+	k := &keeper{w: w, ctx: ctx, run: a, file: traceFile, disk: &runDisk{inputs: w.spool(ctx), store: w.traceStore}, estate: w.estateOf(a.Task)}
+	defer k.disk.Close()
+	defer k.freePieces()
+	root, err := k.makeRun(ctx)
+	if w.savingBytes.Add(-k.savingBytes); k.isAside(err) {
+		return k.leaveAside()
+	}
+	t, own, err := k.seal(root, err)
 	if err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
 	}
@@ -26,18 +38,10 @@ func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Tra
 	}
 }
 
-// compute also returns the time that this machine has spent on the run.
-func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore.Trace) (*tracestore.Trace, time.Duration, error) {
-	w.inputs.MakeRoom()
-	traceFile, err := w.record(a.Task, from, trace.MaxFileBytesWith(a.Task.Spec, a.Checkpoints))
-	if err != nil {
-		return nil, 0, err
-	}
-	k := &keeper{w: w, ctx: ctx, run: a, file: traceFile, disk: &runDisk{inputs: w.spool(ctx), store: w.traceStore}, estate: w.estateOf(a.Task)}
-	defer k.disk.Close()
-	defer k.freePieces()
+// seal takes what has come of a run. It also returns the time that this machine has spent on it.
+func (k *keeper) seal(root []byte, err error) (*tracestore.Trace, time.Duration, error) {
+	w, a, traceFile := k.w, k.run, k.file
 	var c *pb.Commitment
-	root, err := k.makeRun(ctx)
 	if err == nil {
 		c, err = trace.ReadCommitment(a.Task, traceFile, root)
 	}
@@ -54,6 +58,7 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 	c.RunUs, c.TraceMib = uint64(ran.Microseconds()), resources.TraceMiB(a.Task.Spec, traceFile.Size())
 	trace.SignCommitment(w.key, a.Task, c)
 	w.tell(func(time.Time) { w.planner.Computed(a.ID) })
+	traceFile.DropSnapshot()
 	t, err := traceFile.Seal(a.Task, c)
 	return t, ran - traceFile.inherited, err
 }

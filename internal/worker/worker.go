@@ -208,11 +208,13 @@ type worker struct {
 	sentBytes     atomic.Uint64 // that the status has yet to count
 	leaving       atomic.Bool   // as the planner last said
 	uploadedBytes atomic.Uint64 // of blobs, in this life
+	savingBytes   atomic.Uint64 // of the runs that are being saved, to be set aside
 
 	mu      sync.Mutex
 	planner *workerside.Planner
 	alarm   *time.Timer
-	stops   map[workerside.ID]context.CancelFunc
+	stops   map[workerside.ID]context.CancelCauseFunc
+	allowed map[workerside.ID]chan<- uint64 // for the work that waits for memory
 	traces  map[workerside.ID]*tracestore.Trace
 	spools  map[workerside.ID]*spool.Spool // by trace: the chunks of its latest answer
 	pieces  map[pieceID]*piece
@@ -231,11 +233,12 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
 			Platforms: cfg.Programs.Platforms(), Deadline: cfg.Deadline, IdleExit: cfg.IdleExit, HandsOver: cfg.SharedDir != "", Seed: rand.Uint64(),
 		}),
-		host:   sandbox.New(cfg.Programs, cfg.Prover),
-		stops:  make(map[workerside.ID]context.CancelFunc),
-		traces: make(map[workerside.ID]*tracestore.Trace),
-		pieces: make(map[pieceID]*piece),
-		spools: make(map[workerside.ID]*spool.Spool),
+		host:    sandbox.New(cfg.Programs, cfg.Prover),
+		stops:   make(map[workerside.ID]context.CancelCauseFunc),
+		allowed: make(map[workerside.ID]chan<- uint64),
+		traces:  make(map[workerside.ID]*tracestore.Trace),
+		pieces:  make(map[pieceID]*piece),
+		spools:  make(map[workerside.ID]*spool.Spool),
 	}
 	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, InPlace: cfg.InPlace, Make: w.copyOutput, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
 	w.ctx, w.quit = context.WithCancel(ctx)
@@ -364,9 +367,15 @@ func (w *worker) do(action workerside.Action) {
 		from, disk := w.traces[a.Trace], w.spools[a.Trace]
 		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a, from, disk) })
 	case workerside.Stop:
-		w.stops[a.ID]()
+		w.stops[a.ID](nil)
+	case workerside.SetAside:
+		w.stops[a.ID](errAside)
+	case workerside.Allow:
+		w.allowed[a.ID] <- a.Bytes
 	case workerside.Free:
-		w.traceStore.Free(w.traces[a.Trace])
+		if t := w.traces[a.Trace]; t != nil { // or it could not be kept when its run was set aside
+			w.traceStore.Free(t)
+		}
 		delete(w.traces, a.Trace)
 		w.freeSpool(a.Trace)
 	case workerside.Send:
@@ -390,13 +399,14 @@ func (w *worker) freeSpool(trace workerside.ID) {
 type ending func(now time.Time)
 
 func (w *worker) begin(id workerside.ID, work func(context.Context) ending) {
-	ctx, stop := context.WithCancel(w.ctx)
-	w.stops[id] = stop
+	ctx, stop := context.WithCancelCause(w.ctx)
+	w.stops[id], ctx = stop, w.withLease(ctx, id)
 	w.goroutines.Go(func() {
-		defer stop()
+		defer stop(nil)
 		end := work(ctx)
 		w.tell(func(now time.Time) {
 			delete(w.stops, id)
+			delete(w.allowed, id)
 			end(now)
 		})
 	})

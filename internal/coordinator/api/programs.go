@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -114,7 +115,10 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 // checkMemory refuses a job that the node could not afford to replay, since such a job
 // might never end. A program that is being added counts as a job with no input.
 func checkMemory(spec *pb.Spec, poolBytes uint64) error {
-	needed := resources.ToRun(spec, nil).MemoryBytes()
+	needed := resources.SizeOf(spec).MemoryBytes
+	if program.KindOf(spec) == program.Executable { // the referee cannot set a replay aside, and takes a state beside it
+		needed += resources.StateBytes(spec)
+	}
 	if needed <= poolBytes {
 		return nil
 	}

@@ -28,10 +28,10 @@ const (
 type Usage struct {
 	// RunBytes is the memory of those that are running.
 	RunBytes uint64
-	// AnswerBytes is the memory for an answer about the largest. A worker gives
-	// one large answer at a time, so it is not added up.
-	AnswerBytes uint64
-	DiskBytes   uint64
+	// SpareBytes would take any one of them to its limit, and AnswerBytes is for an answer about the
+	// largest. A worker gives one large answer at a time. So neither is added up.
+	SpareBytes, AnswerBytes uint64
+	DiskBytes               uint64
 
 	of *pb.Spec // the job, unless this is a sum
 }
@@ -79,15 +79,7 @@ func ToKeep(spec *pb.Spec, c *pb.Capacity, run time.Duration) Usage {
 	if program.KindOf(spec) == program.Executable {
 		checkpoints = min(Checkpoints(spec, c), trace.CheckpointsWithin(spec, run))
 	}
-	r := Usage{
-		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec),
-		DiskBytes:   fileBytes(spec, checkpoints) + ToStage(spec).DiskBytes,
-		of:          spec,
-	}
-	if program.KindOf(spec) == program.Executable {
-		r.AnswerBytes += codeBytes(spec) // for the child that hands over an output meanwhile
-	}
-	return r
+	return Usage{AnswerBytes: AnswerBytes(spec), DiskBytes: fileBytes(spec, checkpoints) + ToStage(spec).DiskBytes, of: spec}
 }
 
 // AfterRun is [ToKeep] for a run whose trace file has the size that [TraceMiB] gave. A short run seldom comes near its job's limits.
@@ -124,8 +116,8 @@ func ToStage(spec *pb.Spec) Usage {
 
 // ToRun returns what an attempt takes on a worker while it runs.
 func ToRun(spec *pb.Spec, c *pb.Capacity) Usage {
-	r := ToKeep(spec, c, trace.Forever)
-	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec)
+	r, usual := ToKeep(spec, c, trace.Forever), Holding(spec, 0)
+	r.RunBytes, r.SpareBytes = usual.RunBytes, usual.SpareBytes
 	return r
 }
 
@@ -182,11 +174,11 @@ func inputBytes(spec *pb.Spec) uint64 {
 
 // Plus returns the two together, as if they had no blob in common. A [Tally] knows better.
 func (r Usage) Plus(other Usage) Usage {
-	return Usage{r.RunBytes + other.RunBytes, max(r.AnswerBytes, other.AnswerBytes), r.DiskBytes + other.DiskBytes, nil}
+	return Usage{r.RunBytes + other.RunBytes, max(r.SpareBytes, other.SpareBytes), max(r.AnswerBytes, other.AnswerBytes), r.DiskBytes + other.DiskBytes, nil}
 }
 
 // MemoryBytes returns all the memory that r takes.
-func (r Usage) MemoryBytes() uint64 { return r.RunBytes + r.AnswerBytes }
+func (r Usage) MemoryBytes() uint64 { return r.RunBytes + r.SpareBytes + r.AnswerBytes }
 
 // Within reports whether a worker's limits allow r.
 func (r Usage) Within(c *pb.Capacity) bool {

@@ -43,6 +43,8 @@ type Limits struct {
 	DiskBytes uint64 `json:"disk_bytes,omitzero"`
 	// ExpectedSteps is no limit. It is how many steps an executable took in its trial, or zero.
 	ExpectedSteps uint64 `json:"expected_steps,omitzero"`
+	// PeakBytes is no limit either. It is the most memory that an executable took in its trial, or zero.
+	PeakBytes uint64 `json:"peak_bytes,omitzero"`
 	// Cores is how many an executable's job asks for, if that is more than one. No result depends on it.
 	Cores uint32 `json:"cores,omitzero"`
 	// SoftwareSHA256 and SoftwareBytes are no limits either. They name the blob of [pb.Bundle.Software], if there is one.
@@ -160,5 +162,5 @@ func Unpack(file []byte) (*Bundle, error) {
 
 // Describe returns what the ledger keeps of a bundle that packs to this size.
 func (b *Bundle) Describe(size uint64) *pb.Bundle {
-	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps, Cores: b.Cores, Software: b.Software()}
+	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps, PeakBytes: b.PeakBytes, Cores: b.Cores, Software: b.Software()}
 }

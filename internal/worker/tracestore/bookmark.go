@@ -83,6 +83,13 @@ func (s *Store) readUnfinished(name uint64) (*Trace, error) {
 	return t, readTask(data[bookmarkHeadBytes:], t.Task)
 }
 
+// Leave closes a trace file that has just been saved, and returns it as [Open] would.
+func (t *File) Leave(task *pb.Task, p *pb.Progress) *Trace {
+	left := &Trace{Task: task, Progress: p, file: t.file, traceFileBytes: t.Size()}
+	t.Close()
+	return left
+}
+
 // Resume turns an unfinished trace back into the trace file that was being written.
 // If it fails, the trace has been freed.
 func (s *Store) Resume(trace *Trace) (*File, error) {

@@ -31,6 +31,13 @@ func (t *File) SetSnapshot(f *os.File) error {
 	return errors.Join(os.Rename(f.Name(), t.traceStore.path(t.name)+snapshotSuffix), durable.SyncDirIfAble(t.traceStore.dir))
 }
 
+// DropSnapshot deletes the snapshot, if there is one. A finished run has no use for it.
+func (t *File) DropSnapshot() {
+	if t.saved {
+		os.Remove(t.traceStore.path(t.name) + snapshotSuffix)
+	}
+}
+
 // Snapshot opens the last that was set.
 func (t *File) Snapshot() (*os.File, error) {
 	if !t.saved {

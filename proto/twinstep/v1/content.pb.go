@@ -916,6 +916,9 @@ type Bundle struct {
 	// The cores that a job asks for, which are as many as its ranks of MPI unless the lab says otherwise.
 	// Zero means one. No result depends on it: on fewer cores the ranks take turns.
 	Cores uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The most memory that an executable took in its trial, or zero. Workers expect its jobs to take as much.
+	// No result depends on it.
+	PeakBytes uint64 `protobuf:"varint,8,opt,name=peak_bytes,json=peakBytes,proto3" json:"peak_bytes,omitempty"`
 	// A pack of the chunks of those of an executable's files that are not in the bundle. It is always a blob. The
 	// bundle names it, and each of those files, by digest, so whatever vouches for the program vouches for them.
 	Software      *Content `protobuf:"bytes,20,opt,name=software,proto3" json:"software,omitempty"`
@@ -1002,6 +1005,13 @@ func (x *Bundle) GetCores() uint32 {
 	return 0
 }
 
+func (x *Bundle) GetPeakBytes() uint64 {
+	if x != nil {
+		return x.PeakBytes
+	}
+	return 0
+}
+
 func (x *Bundle) GetSoftware() *Content {
 	if x != nil {
 		return x.Software
@@ -1079,7 +1089,7 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x06opened\x18\x02 \x01(\v2\x13.twinstep.v1.OpenedR\x06opened\"?\n" +
 	"\vInheritance\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"\x84\x02\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"\xa3\x02\n" +
 	"\x06Bundle\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +
@@ -1088,7 +1098,9 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12%\n" +
 	"\x0eexpected_steps\x18\x06 \x01(\x04R\rexpectedSteps\x12\x14\n" +
-	"\x05cores\x18\a \x01(\rR\x05cores\x120\n" +
+	"\x05cores\x18\a \x01(\rR\x05cores\x12\x1d\n" +
+	"\n" +
+	"peak_bytes\x18\b \x01(\x04R\tpeakBytes\x120\n" +
 	"\bsoftware\x18\x14 \x01(\v2\x14.twinstep.v1.ContentR\bsoftwareB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (

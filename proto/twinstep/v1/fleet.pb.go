@@ -509,7 +509,11 @@ type Progress struct {
 	Step  uint64 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
 	RunUs uint64 `protobuf:"varint,4,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// The latest that it has signed. Most reports leave it out.
-	Prefix        *Prefix `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix *Prefix `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The memory that it needs, if it has outgrown what is usual for its program.
+	MemoryBytes uint64 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The time that it has lost by being set aside, since its worker started. It counts as started from then on.
+	AsideUs       uint64 `protobuf:"varint,7,opt,name=aside_us,json=asideUs,proto3" json:"aside_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +581,20 @@ func (x *Progress) GetPrefix() *Prefix {
 		return x.Prefix
 	}
 	return nil
+}
+
+func (x *Progress) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetAsideUs() uint64 {
+	if x != nil {
+		return x.AsideUs
+	}
+	return 0
 }
 
 // Failure gives an attempt back. A failure of the program that every machine would
@@ -1340,13 +1358,15 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\aStaging\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x06shared\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x06shared\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x96\x01\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"\xd4\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x04R\x04step\x12\x15\n" +
 	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\x12+\n" +
-	"\x06prefix\x18\x05 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\"\x85\x01\n" +
+	"\x06prefix\x18\x05 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\x12!\n" +
+	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x12\x19\n" +
+	"\baside_us\x18\a \x01(\x04R\aasideUs\"\x85\x01\n" +
 	"\aFailure\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +

@@ -52,6 +52,7 @@ func (c *Check) runAhead(ctx context.Context, r *home.Recorder, args []string) {
 	ahead := Check{Trial: Trial{Arguments: args}, capturing: capturing{Recorder: r}}
 	if seen, _ := ahead.CaptureOnce(ctx, patience); seen != nil {
 		c.Seen.MemoryBytes = max(c.Seen.MemoryBytes, seen.MemoryBytes+dataBytes)
+		c.Seen.PeakBytes = max(c.Seen.PeakBytes, seen.PeakBytes+dataBytes)
 	}
 }
 

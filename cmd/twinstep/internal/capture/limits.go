@@ -33,7 +33,8 @@ type programLimits struct {
 	Captured      *whole.Build
 	software      *spool.Input // or nil
 	expectedSteps uint64
-	ranks         int // the most in any trial
+	peakBytes     uint64 // the most in any trial
+	ranks         int    // the most in any trial
 	// stepIsMeasured says that the trial has set the limit on a step too.
 	stepIsMeasured bool
 	// Temporary is for the program of one `exec`.
@@ -45,7 +46,7 @@ func (l *programLimits) Add(ctx context.Context, c *client.Client, name string, 
 	if err != nil {
 		return nil, err
 	}
-	p := client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps, Cores: b.Cores, Temporary: l.Temporary, Software: l.software}
+	p := client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps, PeakBytes: l.peakBytes, Cores: b.Cores, Temporary: l.Temporary, Software: l.software}
 	if l.Captured == nil || l.Temporary {
 		return c.AddProgram(ctx, name, p)
 	}

@@ -2,7 +2,7 @@ package capture
 
 import "math"
 
-// A room says how much more than the trial a job may use. Workers set the whole limit aside, so a large need is given a smaller factor.
+// A room says how much more than the trial a job may use. Only a worker that has all of the limit can take the job, so a large need is given a smaller factor.
 type room struct {
 	factor, largeFactor     float64
 	largeExtraMiB, leastMiB float64
@@ -33,5 +33,6 @@ func (c *Check) setLimits() {
 		disk = cutShortRoom
 	}
 	set("memory-mib", &c.Limits.memoryMiB, memoryRoom.limitMiB(c.Seen.MemoryBytes)+c.storedCodeMiB())
+	c.Limits.peakBytes = max(c.Limits.peakBytes, (c.Seen.PeakBytes>>20+1+uint64(c.storedCodeMiB()))<<20)
 	set("disk-mib", &c.Limits.diskMiB, disk.limitMiB(c.Seen.DiskBytes))
 }

@@ -34,9 +34,10 @@ type attempt struct {
 	prefix     *pb.Prefix // the latest
 	prefixNews news
 	hinting
+	aside
 
-	unfinished ID           // a trace from an earlier life, until its run resumes
-	before     *pb.Progress // in that life
+	unfinished ID           // a trace from an earlier life or of a run that is set aside, until it resumes
+	before     *pb.Progress // until then
 
 	commitment *pb.Commitment
 	trace      ID

@@ -38,7 +38,7 @@ type piece struct {
 
 func (a *Planner) matchHints(orders []*pb.Hints) {
 	for _, hints := range orders {
-		if t := a.attempt(hints.Attempt); t != nil && t.queued() {
+		if t := a.attempt(hints.Attempt); t != nil && t.queued() && !t.isAside {
 			t.hints, t.pieces = hints, make([]piece, len(hints.Given))
 		}
 	}
@@ -85,12 +85,10 @@ func (a *Planner) planPieces() {
 		return
 	}
 	limits, free, used := a.limits(), a.freeSlots(), a.diskOfAttempts().Usage
-	for _, w := range a.busy {
-		used.RunBytes += w.memoryBytes
-	}
+	used = used.Plus(a.memory(func(w *work) bool { return w.kind != lent || w.stopped }))
 	lend := func(t *attempt) bool {
 		slots, with := resources.Slots(t.task.Spec, a.cfg.Slots), used.Plus(toRunPiece(t.task.Spec, limits))
-		if free < slots || !with.Within(limits) {
+		if free < slots || a.crowded || !with.Within(limits) {
 			return false
 		}
 		free, used = free-slots, with
@@ -102,6 +100,9 @@ func (a *Planner) planPieces() {
 			case t.run == None || p.work != None && !p.reached && (a.pause.kind != NotPaused || !lend(t)):
 				a.stop(&t.pieces[i].work)
 			case p.ended || p.reached:
+				if p.work != None {
+					used.RunBytes += resources.MostRunBytes(t.task.Spec)
+				}
 				used.DiskBytes += toRunPiece(t.task.Spec, limits).DiskBytes
 			}
 		}
@@ -113,6 +114,7 @@ func (a *Planner) planPieces() {
 		for i, p := range slices.Backward(t.pieces) {
 			if t.run != None && p == (piece{}) && t.step < t.hints.Given[i].Step && a.pause.kind == NotPaused && lend(t) {
 				t.pieces[i].work = a.begin(lent, None)
+				a.leaseTo(t.task.Spec, resources.MostRunBytes(t.task.Spec))
 				a.do(Piece{t.pieces[i].work, t.run, t.task, t.hints, i + 1})
 			}
 		}
@@ -122,7 +124,7 @@ func (a *Planner) planPieces() {
 // toRunPiece returns what a piece takes. On the disk it has its hint, the files that it writes, and its last state.
 func toRunPiece(spec *pb.Spec, limits *pb.Capacity) resources.Usage {
 	need := resources.ToRun(spec, limits)
-	need.DiskBytes = 3 * trace.MaxHintBytes(spec)
+	need.RunBytes, need.SpareBytes, need.DiskBytes = resources.MostRunBytes(spec), 0, 3*trace.MaxHintBytes(spec)
 	return need
 }
 

@@ -72,7 +72,7 @@ func (a *Planner) planDrain(now time.Time) {
 	}
 	if a.cfg.HandsOver && !a.cfg.Deadline.IsZero() && a.due(now, a.cfg.Deadline.Add(-handOverAhead)) {
 		for _, t := range a.wanted {
-			if t.run != None {
+			if t.run != None || t.isAside && t.queued() {
 				a.handBack(t, leavingError)
 			}
 		}
@@ -103,7 +103,7 @@ func (a *Planner) planLeaving(now time.Time) {
 // drained reports whether a draining worker has nothing more to stay for.
 func (a *Planner) drained(now time.Time) bool {
 	l := &a.leaving
-	if a.count(running)+a.count(syncing) > 0 {
+	if a.count(running)+a.count(syncing) > 0 || slices.ContainsFunc(a.wanted, func(t *attempt) bool { return t.isAside && t.queued() }) {
 		return false
 	}
 	if l.leaveBy.IsZero() {

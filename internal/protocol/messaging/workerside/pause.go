@@ -51,7 +51,9 @@ type Activity struct {
 	// RunningSince is when the oldest of those runs began.
 	RunningSince time.Time `json:"running_since,omitzero"`
 	// Queued runs wait for a slot or a download. Kept ones are finished, and their jobs are still open.
-	Queued    int `json:"queued"`
+	Queued int `json:"queued"`
+	// SetAside counts those of the queued runs that have made room in memory, and will go on where they were.
+	SetAside  int `json:"set_aside,omitempty"`
 	Kept      int `json:"kept"`
 	Answering int `json:"answering"`
 	// Trouble is why the worker is resting, such as a full disk.
@@ -73,7 +75,9 @@ func (a *Planner) Activity() Activity {
 		case t.commitment != nil:
 			now.Kept++
 		case t.queued():
-			now.Queued++
+			if now.Queued++; t.isAside {
+				now.SetAside++
+			}
 		}
 	}
 	return now

@@ -183,6 +183,7 @@ func (a *Planner) planReplies(now time.Time) {
 			count(q)
 			from := a.traceFor(q.ask)
 			q.reply, q.begunAt = a.begin(replying, from), now
+			a.leaseTo(q.task.Spec, 0)
 			a.do(Reply{q.reply, from, q.task, q.ask})
 		}
 	}

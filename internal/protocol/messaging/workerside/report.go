@@ -1,6 +1,7 @@
 package workerside
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -112,7 +113,7 @@ func (a *Planner) beat() time.Duration {
 		return minBeat
 	}
 	beat := maxBeat
-	if len(a.questions) > 0 {
+	if len(a.questions) > 0 || slices.ContainsFunc(a.wanted, func(t *attempt) bool { return !t.losingSince.IsZero() }) {
 		beat = minBeat
 	}
 	for _, t := range a.wanted {
@@ -148,6 +149,11 @@ func (a *Planner) held(now time.Time) []*pb.Progress {
 			p.Started, p.Step, p.RunUs = true, t.task.GetSpec().GetSteps(), t.commitment.RunUs
 		} else if t.run != None {
 			p.Started, p.Step, p.RunUs = true, t.step, t.runUs(now)
+		} else if t.lost > 0 && t.queued() {
+			p.Started, p.Step, p.RunUs = true, t.step, t.before.GetRunUs()
+		}
+		if p.Started && t.commitment == nil {
+			p.Step, p.MemoryBytes, p.AsideUs = max(p.Step, t.furthestStep), t.memoryBytes, uint64(t.lost.Microseconds())
 			p.Prefix = t.prefixFor(now, a.link.seq, a.link.acked)
 		}
 		held = append(held, p)

@@ -30,7 +30,11 @@ func (a *Planner) hasRoom(t *attempt) bool {
 		t.failure = &pb.Failure{Attempt: t.id, Error: "the job does not fit the worker's limits"}
 		return false
 	}
-	return a.hasMemory(need)
+	// A snapshot's disk is not the leader's to know of, and comes free when its run ends.
+	if t.unfinished == None && limits.DiskBytes > 0 && need.DiskBytes+a.snapshotBytes() > limits.DiskBytes && a.snapshotBytes() > 0 {
+		a.crowded = true
+	}
+	return a.hasMemory(resources.Holding(t.task.Spec, t.memoryBytes).Plus(resources.Usage{AnswerBytes: need.AnswerBytes}))
 }
 
 func (t *attempt) toKeep(limits *pb.Capacity) resources.Usage {
@@ -40,22 +44,12 @@ func (t *attempt) toKeep(limits *pb.Capacity) resources.Usage {
 	return resources.ToKeep(t.task.Spec, limits, trace.Forever)
 }
 
-// hasMemory reports whether a run can start beside those in the slots. If not,
-// it keeps later ones from starting, or small ones could hold it off for ever.
-func (a *Planner) hasMemory(need resources.Usage) bool {
-	var running uint64
-	for _, w := range a.busy {
-		running += w.memoryBytes
-	}
-	a.crowded = a.crowded || running > 0 && !need.Plus(resources.Usage{RunBytes: running}).Within(a.limits())
-	return !a.crowded
-}
-
-// beginRun takes so many slots, and the memory for a job.
-func (a *Planner) beginRun(spec *pb.Spec, slots int) ID {
+// beginRun takes so many slots, and the memory for a job that has grown to so many bytes, if it has.
+func (a *Planner) beginRun(spec *pb.Spec, slots int, grownBytes uint64) ID {
 	id := a.begin(running, None)
-	run := &a.busy[len(a.busy)-1]
-	run.slots, run.memoryBytes = slots, resources.ToRun(spec, nil).RunBytes
+	a.work(id).slots = slots
+	a.leaseTo(spec, resources.Holding(spec, grownBytes).RunBytes)
+	a.keptForAnswers = max(a.keptForAnswers, resources.AnswerBytes(spec))
 	return id
 }
 

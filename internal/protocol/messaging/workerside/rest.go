@@ -35,7 +35,7 @@ func (a *Planner) planRest(now time.Time) {
 // giveBack fails every attempt that has not started.
 func (a *Planner) giveBack(reason string) {
 	for _, t := range a.wanted {
-		if t.queued() {
+		if t.queued() && !t.isAside {
 			a.handBack(t, reason)
 		}
 	}

@@ -118,19 +118,16 @@ func (a *Planner) matchProbes(orders []*pb.Probe) {
 }
 
 func (a *Planner) planRuns(now time.Time) {
-	a.crowded = false
 	if a.leaving.draining() {
 		a.giveBack(leavingError)
-		return
-	}
-	if a.rest.on {
+	} else if a.rest.on {
 		a.giveBack(a.rest.reason)
 	}
 	free := a.freeSlots()
 	for _, p := range a.probes {
-		if free > 0 && a.pause.kind == NotPaused && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
+		if free > 0 && a.pause.kind == NotPaused && !a.leaving.draining() && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
 			free--
-			p.run = a.beginRun(p.order.Spec, 1)
+			p.run = a.beginRun(p.order.Spec, 1, 0)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
 		}
 	}
@@ -146,7 +143,7 @@ func (a *Planner) planRuns(now time.Time) {
 				if free -= slots; free < 0 {
 					return // if narrower runs went past it, it might never have its slots
 				}
-				t.run, t.startedAt = a.beginRun(t.task.Spec, slots), now
+				t.run, t.startedAt = a.beginRun(t.task.Spec, slots, t.memoryBytes), now
 				a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits()), a.hintsFor(t)})
 				t.unfinished = None
 			}

@@ -9,6 +9,7 @@
 package workerside
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,7 +51,9 @@ type Planner struct {
 	lastID  ID
 	busy    []work
 	freeing []ID // traces to free once no reply reads them
-	crowded bool // a run waits for memory
+	crowded bool // a run or an answer waits for memory
+	// keptForAnswers is the [resources.AnswerBytes] of all attempts.
+	keptForAnswers uint64
 
 	needNotSend []*pb.KeptBlob // by the latest orders
 
@@ -79,7 +82,9 @@ func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 	a.planDrain(now)
 	a.planPause(now)
 	a.planReplies(now)
+	a.planMemory(now)
 	a.planRuns(now)
+	a.countLostTime(now)
 	a.planPieces()
 	a.planStages()
 	a.planFetches()
@@ -115,8 +120,15 @@ func (a *Planner) Ordered(now time.Time, o *pb.Orders) bool {
 	return true
 }
 
-// Stopped ends work that was cut short by [Stop].
-func (a *Planner) Stopped(id ID) { a.end(id) }
+// Stopped ends work that was cut short by [Stop], or by [SetAside] before it had a trace file.
+func (a *Planner) Stopped(id ID) {
+	if w := a.work(id); w != nil && w.stopped {
+		if t := a.doing(id); t != nil {
+			t.run, t.isAside = None, true
+		}
+	}
+	a.end(id)
+}
 
 // due reports whether a time has come, and asks to be woken for it if not.
 func (a *Planner) due(now, at time.Time) bool {
@@ -143,9 +155,10 @@ type work struct {
 	kind  workKind
 	reads ID // the trace that a reply reads
 
-	// What a run takes.
-	slots       int
-	memoryBytes uint64
+	slots int // that a run takes
+	lease
+	// stopped says that it has been cut short, and givesWay that it is being saved, to be set aside.
+	stopped, givesWay bool
 }
 
 type workKind int
@@ -166,6 +179,23 @@ func (a *Planner) begin(kind workKind, reads ID) ID {
 	return a.lastID
 }
 
+// work returns nil unless it has begun and not ended. That is valid until other work does either.
+func (a *Planner) work(id ID) *work {
+	if i, ok := slices.BinarySearchFunc(a.busy, id, func(w work, id ID) int { return cmp.Compare(w.id, id) }); ok {
+		return &a.busy[i]
+	}
+	return nil
+}
+
+func (a *Planner) anyWork(matches func(*work) bool) bool {
+	for i := range a.busy {
+		if matches(&a.busy[i]) {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *Planner) end(id ID) {
 	a.busy = slices.DeleteFunc(a.busy, func(w work) bool { return w.id == id })
 }
@@ -173,6 +203,9 @@ func (a *Planner) end(id ID) {
 // stop stops the work in *id, if any, and disowns it.
 func (a *Planner) stop(id *ID) {
 	if *id != None {
+		if w := a.work(*id); w != nil {
+			w.stopped = true
+		}
 		a.do(Stop{*id})
 		*id = None
 	}

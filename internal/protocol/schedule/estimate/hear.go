@@ -61,6 +61,7 @@ func (s *State) hearProgress(w *Worker, p *pb.Progress) (news bool) {
 	if len(p.Prefix.GetOutline()) > len(a.Prefix.GetOutline()) {
 		a.Prefix, a.SignedTo = p.Prefix, trace.Prefix(p.Prefix.Outline).LastState(a.Job.Spec)
 	}
+	grown := s.hearAside(w, a, p)
 	step := min(p.Step, a.allSteps)
 	// A restarted run goes back to its last checkpoint, which may be its start, and what it redoes
 	// is progress. That is believed only a few times, or a staller could go to and fro for ever.
@@ -80,7 +81,7 @@ func (s *State) hearProgress(w *Worker, p *pb.Progress) (news bool) {
 		a.Since, w.AdvancedAt = s.Now, s.Now
 		a.Timing.Trials[w.PartyName].advance(a.Ran)
 	}
-	return news
+	return news || grown
 }
 
 // traffic is when a worker last said that bytes of blobs had arrived, and had left. Zero is never.

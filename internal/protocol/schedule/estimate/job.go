@@ -81,6 +81,7 @@ type Attempt struct {
 	StartedAt time.Duration
 	restarts  int // how often its step has gone down
 	Download  Download
+	aside
 	// Up to which state the rules were asked whether it differs from the root that it checks, and whether it has checked enough.
 	ComparedTo, WeighedTo      uint64
 	Contradicts, CheckedEnough bool

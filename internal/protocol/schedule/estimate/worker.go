@@ -103,6 +103,9 @@ func (s *State) Refresh(w *Worker) {
 			if s.Count(w, a.Job, load, s.slotTime(w, a), a.Urgent, a.Started); a.WasLate {
 				w.charge(charge{late: load})
 			}
+			if a.memoryBytes > 0 {
+				w.Used.RunBytes += a.memory().RunBytes - resources.Holding(a.Job.Spec, 0).RunBytes
+			}
 			continue
 		// A cheat could take checks without limit, if it committed at once and never answered.
 		case a.Awaited() && a.Purpose != view.Delivering:
@@ -118,6 +121,9 @@ func (s *State) Refresh(w *Worker) {
 		}
 		if resources.Limited(w.Capacity) {
 			w.Used.Add(resources.AfterRun(a.Job.Spec, w.Capacity, a.Run, a.TraceMib))
+		}
+		if w.Capacity.GetMemoryBytes() > 0 && a.rebuildsState() {
+			w.Used.Usage = w.Used.Usage.Plus(resources.Answering(a.memory().RunBytes))
 		}
 	}
 	rank := func(a *Attempt) int {
@@ -227,7 +233,7 @@ func (s *State) TimeUntilRoom(w *Worker, job *Job) time.Duration {
 		return 0
 	}
 	for _, a := range slices.SortedStableFunc(slices.Values(w.Queue), func(a, b *Attempt) int { return cmp.Compare(s.TimeLeft(w, a), s.TimeLeft(w, b)) }) {
-		if used.RunBytes -= min(used.RunBytes, resources.ToRun(a.Job.Spec, w.Capacity).RunBytes); used.Within(w.Capacity) {
+		if used.RunBytes -= min(used.RunBytes, a.memory().RunBytes); used.Within(w.Capacity) {
 			return s.TimeLeft(w, a)
 		}
 	}

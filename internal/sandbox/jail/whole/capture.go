@@ -23,6 +23,8 @@ type Captured struct {
 	Filling time.Duration
 	// MemoryBytes is the least limit on memory that would have done, and DiskBytes the most that its files took.
 	MemoryBytes, DiskBytes uint64
+	// PeakBytes is the most memory that it could touch at one time.
+	PeakBytes uint64
 	// Written are the names of its outputs so far, and Scratch those of what it has in /tmp.
 	Written, Scratch []string
 	// Links has the targets of those that it has made or inherited, by their names.
@@ -66,7 +68,7 @@ func Capture(ctx context.Context, r *home.Recorder, newJob func() (program.Job, 
 
 func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, job program.Job, memoryBytes uint64, patience time.Duration, tick func(time.Duration)) (*Captured, error) {
 	defer r.EndPass()
-	p := &Program{others: newExecutables(sweeps), build: &Build{Home: r.Tree}, memoryBytes: memoryBytes}
+	p := &Program{others: newExecutables(sweeps), build: &Build{Home: r.Tree}, memoryBytes: memoryBytes, reach: new(reach)}
 	err := p.build.FindCode()
 	if p.build.Sweeps = sweeps; err != nil {
 		return nil, err
@@ -122,6 +124,7 @@ func capturePass(ctx context.Context, r *home.Recorder, sweeps *image.Sweeps, jo
 		tick(c.Took)
 	}
 	c.MemoryBytes, c.UsesStreams = m.kernel.Observed().MemoryBytes, m.kernel.Observed().UsesStreams
+	c.PeakBytes = p.reach.mostBytes.Load()
 	c.Scratch, c.Doubt = m.kernel.LeftInScratch(), m.kernel.Looks.Doubt(r.Epoch())
 	c.WroteHostName = m.kernel.WroteHostName()
 	own, err := job.Files.AllOwn()

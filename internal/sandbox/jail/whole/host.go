@@ -16,6 +16,7 @@ type host struct {
 	// find lays out an executable.
 	find       func(path string) (executable, error)
 	isChecking bool
+	total      *reach
 	// These are from the processes that have ended: what they had observed, and the first error of a budget's finish.
 	ended     Observed
 	finishErr error
@@ -93,6 +94,7 @@ func (h *host) Start(lane uint32, img *image.Image) (kernel.Memory, error) {
 
 func (h *host) startIn(l *lane, img *image.Image) (*process, error) {
 	p, c := &process{image: img, lane: l}, l.core
+	p.reached.begin(h.total, img)
 	if i := slices.IndexFunc(c.spares, func(spare *process) bool { return spare.image == img }); i >= 0 {
 		p.Process, c.spares = c.spares[i].Process, slices.Concat(c.spares[:i], c.spares[i+1:])
 		p.Allowance = &l.Allowance
@@ -106,6 +108,7 @@ func (h *host) startIn(l *lane, img *image.Image) (*process, error) {
 			c.do(func() { p.Process, err = e.jail.StartWithin(&l.Allowance) })
 		}
 		if err != nil {
+			p.reached.end()
 			return nil, err
 		}
 	}
@@ -123,6 +126,7 @@ func (h *host) End(memory kernel.Memory) {
 		h.finishErr = cmp.Or(h.finishErr, l.budget.drop(p))
 	}
 	h.ended = p.observed(h.ended)
+	p.reached.end()
 	l.processes = slices.DeleteFunc(l.processes, func(other *process) bool { return other == p })
 	if h.isChecking { // its copies know what was undefined in the last program
 		c.do(p.Close)
@@ -169,6 +173,7 @@ func (l *lane) limitLoose(last *process) {
 func (h *host) close() {
 	for p := range h.processes {
 		p.lane.core.do(p.Close)
+		p.reached.end()
 	}
 	h.lanes = nil
 	h.crew.close()

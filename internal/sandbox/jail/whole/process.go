@@ -27,7 +27,8 @@ type process struct {
 	// looseBytes is how much of its heap the kernel has cleared or used in this turn. See [lane.limitLoose].
 	looseBytes uint64
 	// worked is how many instructions it is known to have run in this step.
-	worked uint64
+	worked  uint64
+	reached reached
 }
 
 // A summary is what has been worked out from a process's memory. Most of a script's processes sleep through most of its steps.
@@ -60,7 +61,11 @@ func (p *process) Memory(addr, n uint64) ([]byte, bool) {
 	if p.known = (summary{}); p.image.Heap.Holds(addr, n) {
 		p.looseBytes += n + image.PageBytes
 	}
-	return p.Process.Memory(addr, n)
+	memory, ok := p.Process.Memory(addr, n)
+	if ok {
+		p.reached.add(addr, n)
+	}
+	return memory, ok
 }
 
 func (p *process) Clear(span image.Span) {
@@ -84,7 +89,9 @@ func (p *process) runToStop(k *kernel.Process) (jail.Stop, error) {
 		}
 	}
 	p.isLoaded = true
-	p.Protect(k.Protection())
+	protection := k.Protection()
+	p.reached.addAllBut(protection.Forbidden, p.CopiedBytes())
+	p.Protect(protection)
 	return p.Resume()
 }
 
@@ -138,6 +145,7 @@ func (p *process) clearMemory() {
 	for _, s := range p.image.Writable {
 		p.Release(s.Span)
 	}
+	p.reached.begin(p.reached.total, p.image)
 }
 
 // pieceAt returns the piece that holds an address, or an empty span.

@@ -22,7 +22,7 @@ func tiny(t testing.TB, code string) *Program {
 	jailtest.Require(t, jail.Probe())
 	const caller = "\xe8\x02\x00\x00\x00\xeb\xf9" // again: call function; jmp again
 	function := "\x90\x90\x90\x90\x90" + code + "\xc3"
-	p := &Program{build: &Build{Function: "f", Every: 1}, stepLimit: 10 * time.Second}
+	p := &Program{build: &Build{Function: "f", Every: 1}, stepLimit: 10 * time.Second, reach: new(reach)}
 	var err error
 	p.image, err = image.Load(image.Files{Executable: jailtest.Executable(caller + function)}, 1<<20, func(img *image.Image) (err error) {
 		p.boundary, err = img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))})

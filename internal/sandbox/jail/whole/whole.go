@@ -42,6 +42,7 @@ type Program struct {
 	stepLimit   time.Duration
 	memoryBytes uint64
 	experiment  image.Experiment
+	reach       *reach
 }
 
 // Load prepares a build. A step may take stepLimit of processor time.
@@ -51,7 +52,7 @@ func Load(b *Build, memoryBytes uint64, stepLimit time.Duration) (*Program, erro
 
 // LoadExperiment is [Load] with one thing about the jail changed.
 func LoadExperiment(b *Build, memoryBytes uint64, stepLimit time.Duration, e image.Experiment) (*Program, error) {
-	p := &Program{others: newExecutables(cmp.Or(b.Sweeps, new(image.Sweeps))), build: b, stepLimit: stepLimit, memoryBytes: memoryBytes, experiment: e}
+	p := &Program{others: newExecutables(cmp.Or(b.Sweeps, new(image.Sweeps))), build: b, stepLimit: stepLimit, memoryBytes: memoryBytes, experiment: e, reach: new(reach)}
 	if b.hasStoredCode() && len(b.Executable) == 0 {
 		return p, nil
 	}
@@ -112,7 +113,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	if err := cmp.Or(err, p.readStoredCode(job)); err != nil {
 		return nil, err
 	}
-	m := &instance{Program: p, job: job, firstFiles: files}
+	m := &instance{Program: p, job: job, firstFiles: files, host: host{total: p.reach}}
 	if m.most, m.spin = min(job.Cores, runtime.GOMAXPROCS(0)), usualSpin; job.Checking {
 		m.beginChecking()
 	}

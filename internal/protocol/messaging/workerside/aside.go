@@ -1,0 +1,176 @@
+package workerside
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A run that is set aside gives up its slot and its memory, and is then like one that an earlier life of the worker has left: it goes
+// on from its trace file, before any new run starts. Its root is the same. The leader hears how much time it has lost, and allows for that.
+//
+// The usual way is [Planner.GivesWay], which loses no work. The last resort is [SetAside].
+
+// SetAside cuts a [Run] short at once, as [Stop] does. But its trace file is kept, so it ends with [Planner.WentAside].
+type SetAside struct{ ID ID }
+
+func (SetAside) action() {}
+
+// Work waits for a run to be saved for a second for so many bytes of its own limit. That is a quarter of what the
+// leader allows an answer for handling them. A run can wait longer, since the leader hears of that.
+const (
+	waitBytesPerSecond = 32 << 20
+	answersWait        = 2 * time.Second
+	runsWait           = 10 * time.Minute
+)
+
+// aside is what being set aside has done to an attempt.
+type aside struct {
+	memoryBytes   uint64 // zero unless it has outgrown what is usual
+	snapshotBytes uint64 // the most that it has on the disk beside its trace file
+	// isAside lasts until the run is past the furthest step that it had come to.
+	isAside      bool
+	furthestStep uint64
+	lost         time.Duration
+	losingSince  time.Time // zero unless it is losing time
+}
+
+// GivesWay is asked whenever a [Run] could be saved. If it says so, the driver saves the run, and ends it with [Planner.WentAside].
+//
+// Steps are long, so the first run to ask is taken, unless much larger ones would do better.
+func (a *Planner) GivesWay(id ID) bool {
+	w := a.work(id)
+	if w == nil || !a.anyWork((*work).waits) || !slices.Contains(a.whoCouldGiveWay(), w) || !a.hasDiskToSave(w) {
+		return false
+	}
+	w.givesWay = true
+	a.doing(id).snapshotBytes += w.heldBytes
+	return true
+}
+
+// WentAside ends a [Run] whose trace file is kept under its ID, to go on from. saved says that it has left a new snapshot.
+func (a *Planner) WentAside(id ID, ran time.Duration, step uint64, saved bool) {
+	w, t := a.work(id), a.doing(id)
+	if t != nil && saved {
+		t.snapshotBytes = w.heldBytes
+	} else if t != nil && w.givesWay {
+		t.snapshotBytes -= w.heldBytes
+	}
+	if a.end(id); t == nil {
+		a.freeing = append(a.freeing, id)
+		return
+	}
+	t.run, t.unfinished, t.isAside, t.furthestStep = None, id, true, max(t.furthestStep, t.step, step)
+	t.before, a.link.changed = &pb.Progress{Step: t.furthestStep, RunUs: uint64(ran.Microseconds())}, true
+	for i := range t.pieces {
+		a.stop(&t.pieces[i].work)
+	}
+	t.hinting = hinting{}
+}
+
+// whoCouldGiveWay returns the runs of which one should go next. There are none if enough are going already.
+func (a *Planner) whoCouldGiveWay() (runs []*work) {
+	needed := a.memory(func(w *work) bool { return !w.givesWay && !w.stopped && w.kind != lent }).MemoryBytes()
+	if needed <= a.cfg.MemoryBytes {
+		return nil
+	}
+	var largest uint64
+	for _, t := range a.wanted {
+		if w := a.work(t.run); w != nil && w.kind == running && !w.givesWay && !w.stopped {
+			runs, largest = append(runs, w), max(largest, w.wantedBytes)
+		}
+	}
+	return slices.DeleteFunc(runs, func(w *work) bool {
+		return w.wantedBytes < min(needed-a.cfg.MemoryBytes, largest)/2 && a.anyRunsOn(largest)
+	})
+}
+
+// anyRunsOn reports whether a run of about this size can come to the end of its step.
+func (a *Planner) anyRunsOn(bytes uint64) bool {
+	return a.anyWork(func(w *work) bool { return w.kind == running && !w.waits() && !w.stopped && w.heldBytes >= bytes/2 })
+}
+
+func (a *Planner) hasDiskToSave(w *work) bool {
+	return a.cfg.DiskBytes == 0 || a.diskOfAttempts().DiskBytes+a.snapshotBytes()+w.heldBytes <= a.cfg.DiskBytes
+}
+
+func (a *Planner) snapshotBytes() (bytes uint64) {
+	for _, t := range a.attempts {
+		if !t.ended() {
+			bytes += t.snapshotBytes
+		}
+	}
+	return bytes
+}
+
+// forceRoom sets runs aside without saving them, when waiting cannot help or has gone on too long. Each
+// goes back to its last checkpoint, so those that began last go first. One run that waits holds up nobody, so it waits on.
+func (a *Planner) forceRoom(now time.Time) {
+	var answers, runs int
+	var overdue bool
+	for i := range a.busy {
+		if w := &a.busy[i]; w.waits() {
+			if overdue = a.due(now, w.waitsSince.Add(w.patience())) || overdue; w.kind == replying {
+				answers++
+			} else {
+				runs++
+			}
+		}
+	}
+	if answers == 0 && runs < 2 {
+		return
+	}
+	for i := range a.busy {
+		if w := &a.busy[i]; overdue && w.givesWay && !w.stopped {
+			a.setAside(w)
+		}
+	}
+	for {
+		able := a.whoCouldGiveWay()
+		// An answer cannot wait for other work to end by itself.
+		helps := func(w *work) bool {
+			return w.heldBytes > 0 && !w.waits() && (answers == 0 || w.stopped || w.givesWay || slices.Contains(able, w) && a.hasDiskToSave(w))
+		}
+		if len(able) == 0 || !overdue && a.anyWork(helps) {
+			return
+		}
+		slices.Reverse(able) // the least urgent first
+		a.setAside(slices.MaxFunc(able, func(p, q *work) int { return a.doing(p.id).startedAt.Compare(a.doing(q.id).startedAt) }))
+	}
+}
+
+func (a *Planner) setAside(w *work) {
+	w.stopped = true
+	a.do(SetAside{w.id})
+}
+
+func (w *work) patience() time.Duration {
+	d := time.Duration(resources.StateBytes(w.spec)/waitBytesPerSecond) * time.Second
+	if w.kind == replying {
+		return d + answersWait
+	}
+	return d + runsWait
+}
+
+// countLostTime counts the time for which each attempt is held back by more memory than the leader had reckoned with.
+func (a *Planner) countLostTime(now time.Time) {
+	if a.cfg.MemoryBytes == 0 {
+		return
+	}
+	unforeseen := a.crowded && (a.anyWork(func(w *work) bool { return w.kind == replying && w.wantedBytes > 0 }) ||
+		slices.ContainsFunc(a.wanted, func(t *attempt) bool {
+			return !t.ended() && (t.memoryBytes+t.snapshotBytes > 0 || t.isAside || t.unfinished != None)
+		}))
+	for _, t := range a.wanted {
+		if !t.losingSince.IsZero() {
+			t.lost, t.losingSince = t.lost+now.Sub(t.losingSince), time.Time{}
+		}
+		w := a.work(t.run)
+		t.isAside = t.isAside && !t.ended() && (w == nil || t.step <= t.furthestStep)
+		if t.isAside || w != nil && (w.waits() || w.givesWay) || t.queued() && (unforeseen || t.lost > 0) {
+			t.losingSince = now
+		}
+	}
+}
