@@ -51,6 +51,9 @@ func (l line) spec(s *Spec) line {
 		if b.Cores != 0 {
 			l = l.number("cores", uint64(b.Cores))
 		}
+		if b.PeakBytes != 0 {
+			l = l.number("peakBytes", b.PeakBytes)
+		}
 		l = l.close("}")
 	}
 	if s.Seed != 0 {

@@ -56,6 +56,7 @@ type Bundle struct {
 	ExpectedSteps uint64   `json:"expectedSteps"`
 	Software      *Content `json:"software,omitempty"`
 	Cores         uint32   `json:"cores,omitzero"`
+	PeakBytes     uint64   `json:"peakBytes,omitzero"`
 }
 
 func specOf(p *pb.Spec) *Spec {
@@ -71,7 +72,7 @@ func specOf(p *pb.Spec) *Spec {
 		s.Layout = &Layout{l.StretchStates, l.FingerprintBytes}
 	}
 	if b := p.GetBundle(); b != nil {
-		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, uint64(b.StepMs), b.DiskBytes, b.ExpectedSteps, nil, b.Cores}
+		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, uint64(b.StepMs), b.DiskBytes, b.ExpectedSteps, nil, b.Cores, b.PeakBytes}
 		if b.Software != nil {
 			s.Bundle.Software = new(contentOf(b.Software))
 		}
@@ -91,7 +92,7 @@ func (s *Spec) proto() *pb.Spec {
 		p.Layout = &pb.Layout{StretchStates: l.StretchStates, FingerprintBytes: l.FingerprintBytes}
 	}
 	if b := s.Bundle; b != nil {
-		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: int64(b.StepMs), DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps, Cores: b.Cores}
+		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: int64(b.StepMs), DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps, Cores: b.Cores, PeakBytes: b.PeakBytes}
 		if b.Software != nil {
 			p.Bundle.Software = b.Software.proto()
 		}

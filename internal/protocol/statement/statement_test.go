@@ -61,6 +61,7 @@ func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
 	spec.Leg = &pb.Leg{Number: 29, After: 30, Whole: 31, Start: &pb.Content{Sha256: []byte{32}, Size: 33}, State: []byte{34}}
 	spec.Bundle.Software = &pb.Content{Sha256: []byte{27}, Size: 28}
 	spec.Bundle.Cores = 4
+	spec.Bundle.PeakBytes = 35
 	spec.SpareSumsBytes = 60
 	if s, err := Decode(OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG}).Encode()); err != nil || !proto.Equal(s.Predicate.Spec.proto().Bundle, spec.Bundle) {
 		t.Errorf("the software does not come back: %v", err)

@@ -203,6 +203,7 @@ func (p *replay) retakeEnd() (same bool, err error) {
 // Only fingerprints say so, and a hostile program can hide a random draw from those. So the steps from the start of the
 // stretch, whose digest is under the root, are taken in a checking translation. That start is nil in the first stretch.
 func (p *replay) checkLeadUp(prog program.Program, job Job, start []byte, s uint64, state []byte) error {
+	p.instance.Close() // it takes no more steps, and a worker may have memory for only one
 	job.Checking = true
 	m, err := Start(prog, job)
 	if err != nil {

@@ -240,6 +240,9 @@ func (m message) spec(version int, s *pb.Spec) message {
 	if spare := s.GetSpareSumsBytes(); version >= 11 && spare != 0 {
 		m = m.bytes([]byte("spare sums")).numbers(uint64(spare))
 	}
+	if peak := s.GetBundle().GetPeakBytes(); version >= 12 && peak != 0 {
+		m = m.bytes([]byte("peak")).numbers(peak)
+	}
 	return m
 }
 

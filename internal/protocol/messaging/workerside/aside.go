@@ -79,17 +79,12 @@ func (a *Planner) whoCouldGiveWay() (runs []*work) {
 	var largest uint64
 	for _, t := range a.wanted {
 		if w := a.work(t.run); w != nil && w.kind == running && !w.givesWay && !w.stopped {
-			runs, largest = append(runs, w), max(largest, w.wantedBytes)
+			if runs = append(runs, w); !w.waits() {
+				largest = max(largest, w.heldBytes)
+			}
 		}
 	}
-	return slices.DeleteFunc(runs, func(w *work) bool {
-		return w.wantedBytes < min(needed-a.cfg.MemoryBytes, largest)/2 && a.anyRunsOn(largest)
-	})
-}
-
-// anyRunsOn reports whether a run of about this size can come to the end of its step.
-func (a *Planner) anyRunsOn(bytes uint64) bool {
-	return a.anyWork(func(w *work) bool { return w.kind == running && !w.waits() && !w.stopped && w.heldBytes >= bytes/2 })
+	return slices.DeleteFunc(runs, func(w *work) bool { return w.wantedBytes < min(needed-a.cfg.MemoryBytes, largest)/2 })
 }
 
 func (a *Planner) hasDiskToSave(w *work) bool {
