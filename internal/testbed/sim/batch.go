@@ -110,6 +110,9 @@ func (n *Night) Submit(b Batch) uint32 {
 		if b.Trial > 0 && b.DeclaredOf != nil {
 			spec.Bundle.MemoryBytes = max(spec.Bundle.MemoryBytes, uint64(sizes.stateBytes))
 		}
+		if b.Trial > 0 && n.Memory.PerSlot > 0 {
+			n.setMemory(spec, uint64(sizes.stateBytes))
+		}
 		if b.CoresOf != nil && b.CoresOf(i) > 1 {
 			spec.Bundle = cmp.Or(spec.Bundle, &pb.Bundle{Platforms: []string{ledgertest.Platform}})
 			spec.Bundle.Cores = uint32(b.CoresOf(i))

@@ -25,6 +25,7 @@ type run struct {
 	commitment *pb.Commitment
 	progress   *pb.Progress // when it was last interrupted
 	stopped    bool
+	offers     bool // to give way, at the end of its step
 
 	foresight *foresight
 	prefix    *pb.Prefix
@@ -66,6 +67,7 @@ func (w *Worker) run(a workerside.Run) {
 	r.Sign = func() *pb.Prefix { return w.sign(r) }
 	w.skipAhead(r)
 	w.foreseeHints(r, a.Hints)
+	w.fillMemory(r, from != nil)
 }
 
 func (r *run) ranBefore() time.Duration {
@@ -133,6 +135,7 @@ func (w *Worker) endRun(r *run) bool {
 	if i >= 0 {
 		w.runs = slices.Delete(w.runs, i, i+1)
 		r.Drop()
+		w.release(r.id)
 		w.meter.spend(w, r.Task.Attempt, (r.Ran()-r.ranBefore()-r.skipped)*time.Duration(resources.Slots(r.Task.Spec, w.Slots)))
 	}
 	return i >= 0
@@ -149,6 +152,9 @@ func (w *Worker) stop(id workerside.ID) {
 	}
 	i := slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })
 	if i < 0 {
+		if w.release(id) { // an answer that has not begun
+			w.ending(0, func() { w.planner.Stopped(id) })
+		}
 		return
 	}
 	r := w.runs[i]
@@ -169,6 +175,7 @@ func (w *Worker) reply(a workerside.Reply) {
 			answer = r.Defend(a.Ask, answer)
 		}
 		if answer == nil {
+			w.release(a.ID)
 			w.ending(0, func() { w.planner.Stopped(a.ID) })
 			return
 		}
@@ -179,6 +186,7 @@ func (w *Worker) reply(a workerside.Reply) {
 	w.allowForRebuilding(a.Task, making)
 	w.replying[a.ID] = true
 	w.ending(w.upTo(10*time.Millisecond)+making, func() {
+		w.release(a.ID)
 		u := &upload{reply: a.ID, bytes: cost.uploadedBytes, judgedBytes: cost.uploadedBytes - w.outputBytes(a), digest: blobOf(answer, cost.uploadedBytes).GetSha256()}
 		if u.done = func() { w.planner.Replied(a.ID, answer, nil) }; w.replying[a.ID] {
 			w.upload(u)

@@ -49,6 +49,7 @@ type Night struct {
 	// RoutineReports, if set, is the time between the reports of a worker with no news, in place of four seconds. A large
 	// night is then played much faster, and the leader knows less. See journal/critical-jobs.md.
 	RoutineReports time.Duration
+	Memory         Memory
 	// EntryPerCommand logs each command by itself. That is the worst case for whatever the ledger does once for each entry.
 	EntryPerCommand bool
 
@@ -71,6 +72,7 @@ type Night struct {
 	tests       []nodeside.Test
 	runTimes    map[string]time.Duration // at speed 1, by the digest of a job's input
 	executables map[string]bool          // by the same
+	growths     map[string]growth        // by the same
 	sizesOf     map[string]sizes         // by the same
 	legacies    map[string][]legacy      // by owner, and then the same
 	network     network
@@ -87,7 +89,7 @@ type Night struct {
 func newNight(seed uint64, story io.Writer) *Night {
 	n := &Night{
 		Rand: rand.New(rand.NewPCG(seed, 1)), rand: rand.New(rand.NewPCG(seed, 0)), Store: new(Store),
-		named: map[string]*Worker{}, runTimes: map[string]time.Duration{}, executables: map[string]bool{}, sizesOf: map[string]sizes{},
+		named: map[string]*Worker{}, runTimes: map[string]time.Duration{}, executables: map[string]bool{}, sizesOf: map[string]sizes{}, growths: map[string]growth{},
 		auditor: ledgertest.NewAuditor(), story: story, tally: Tally{}, legacies: map[string][]legacy{},
 	}
 	n.log = newLog(n)

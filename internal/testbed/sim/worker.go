@@ -59,6 +59,7 @@ type Worker struct {
 	rebuilding []uint64               // the attempts whose states it is
 	replying   map[workerside.ID]bool // the answers that it is making, and that are still wanted
 	alarm      alarm
+	memory     memoryUse
 }
 
 type workerDisk struct {
@@ -68,7 +69,12 @@ type workerDisk struct {
 
 // Add starts a worker. If there is a leader, it is enrolled at once. One that belongs
 // to [ledger.Referee] is the newest node's own.
-func (n *Night) Add(m Machine) *Worker { return n.AddLimited(m, Limits{}) }
+func (n *Night) Add(m Machine) *Worker {
+	if m.Owner == ledger.Referee {
+		return n.AddLimited(m, Limits{})
+	}
+	return n.AddLimited(m, Limits{MemoryBytes: n.Memory.PerSlot * uint64(max(m.Slots, m.Claims, 1))})
+}
 
 // Limits are a worker's --memory, --disk, --time-limit and --idle-exit.
 type Limits struct {
@@ -150,6 +156,7 @@ func (w *Worker) Up() {
 		config.Deadline = w.clock().Add(w.limits.Time)
 	}
 	w.planner, w.pieces, w.replying = workerside.New(config), nil, map[workerside.ID]bool{}
+	w.memory = memoryUse{map[workerside.ID]uint64{}, map[workerside.ID]func(){}}
 	w.host = &gang.Host{Machine: w.Machine, World: w.Night, Name: w.name, Send: w.send, Quit: w.HangUp}
 	w.host.Start()
 	if w.disk.key == nil || w.home != nil {
@@ -272,7 +279,11 @@ func (w *Worker) act() {
 			root, _ := w.Player.Prover(w.auditor.Confess).Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryFile{}, nil)
 			w.ending(w.upTo(20*time.Millisecond), func() { w.planner.Probed(a.ID, root) })
 		case workerside.Reply:
-			w.reply(a)
+			w.answerWithMemory(a)
+		case workerside.Allow:
+			w.allow(a)
+		case workerside.SetAside:
+			w.ending(w.upTo(5*time.Millisecond), func() { w.setAside(a.ID, false) })
 		case workerside.Stop:
 			w.stop(a.ID)
 		case workerside.Free:
@@ -291,7 +302,7 @@ func (w *Worker) act() {
 			return
 		}
 	}
-	if !wake.IsZero() {
+	if w.offerToGiveWay(); !wake.IsZero() {
 		w.ringBy(&w.alarm, w.thinned(wake.Sub(w.clock())), w.act)
 	}
 }
