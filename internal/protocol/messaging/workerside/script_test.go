@@ -67,6 +67,10 @@ func (s *script) next() {
 			s.begin(a.ID, "upload")
 		case workerside.Stop:
 			s.did = append(s.did, "stop "+s.names[a.ID])
+		case workerside.Allow:
+			s.did = append(s.did, "allow "+s.names[a.ID])
+		case workerside.SetAside:
+			s.did = append(s.did, "set aside "+s.names[a.ID])
 		case workerside.Free:
 			s.did = append(s.did, "free "+s.names[a.Trace])
 		case workerside.Move:
