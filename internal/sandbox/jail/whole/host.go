@@ -168,6 +168,9 @@ func (l *lane) limitLoose(last *process) {
 			p.releaseZeros()
 		}
 	}
+	for _, p := range l.processes {
+		p.recount()
+	}
 }
 
 func (h *host) close() {

@@ -42,6 +42,8 @@ type reached struct {
 	bytes, copiedBytes uint64
 	// beyond is the rest of its writable memory, in order and apart. It has whole pieces, since a state reads those whole.
 	beyond []image.Span
+	// forbidden are the pages that it was kept from when it last ran, or nil.
+	forbidden []image.Span
 }
 
 // begin is for a process that has only what its image gives it.
@@ -89,6 +91,7 @@ func (r *reached) add(addr, size uint64) {
 
 // addAllBut is for a process that is about to run. The spans are in order and apart.
 func (r *reached) addAllBut(forbidden []image.Span, copiedBytes uint64) {
+	r.forbidden = forbidden
 	var free uint64
 	for _, s := range forbidden {
 		r.add(free, s.Addr-free)
@@ -98,6 +101,20 @@ func (r *reached) addAllBut(forbidden []image.Span, copiedBytes uint64) {
 	more := max(copiedBytes, r.copiedBytes) - r.copiedBytes
 	r.bytes, r.copiedBytes = r.bytes+more, r.copiedBytes+more
 	r.total.grow(more) // even by nothing, since this, its parent, may have grown
+}
+
+// recount leaves out what a process has freed, and the host no longer has. Or each of many could count with all of the job's limit.
+func (p *process) recount() {
+	r, before := &p.reached, p.reached
+	r.total, r.beyond, r.bytes, r.copiedBytes = new(reach), nil, 0, 0 // so that the job's total is never too low
+	if r.begin(r.total, p.image); before.forbidden != nil {
+		r.addAllBut(before.forbidden, before.copiedBytes)
+	}
+	for addr, run := range p.Touched(image.ProgramsMemory) {
+		r.add(addr, uint64(len(run)))
+	}
+	r.total = before.total
+	r.total.bytes.Add(r.bytes - before.bytes)
 }
 
 func wholePieces(s image.Span) image.Span {
