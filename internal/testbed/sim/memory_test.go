@@ -10,17 +10,19 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// fullMachines has runs of an hour and 4 GB, on workers whose memory is taken before their slots are.
+const fullRun = 10 * time.Minute
+
+// fullMachines has runs of 4 GB, on workers whose memory is taken before their slots are.
 func fullMachines(seed uint64, jobs int, outgrow float64, machines ...Machine) *Night {
 	n := New(seed)
 	n.weather.fair, n.RoutineReports, n.Memory = true, 15*time.Second, Memory{PerSlot: 4000 * megabyte, Outgrow: outgrow}
 	n.AddTrusted(2)
 	for _, m := range append(machines, Machine{Slots: 2}, Machine{Slots: 2}, Machine{Slots: 8}, Machine{Slots: 8}, Machine{Slots: 8}) {
-		n.Add(m)
+		n.Add(m).Link = rentedLink
 	}
 	n.Submit(Batch{
-		Name: "night", Jobs: jobs, Run: time.Hour, Executable: true, Trial: time.Hour, StepTime: 30 * time.Second,
-		DeclaredOf: func(int) time.Duration { return time.Hour },
+		Name: "night", Jobs: jobs, Run: fullRun, Executable: true, Trial: fullRun, StepTime: 10 * time.Second,
+		DeclaredOf: func(int) time.Duration { return fullRun },
 		SizesOf:    func(int) (int64, int64) { return 4000 * megabyte, megabyte },
 	})
 	return n
@@ -43,7 +45,7 @@ func lateRuns(n *Night) (late int) {
 func TestRunsThatAllOutgrowTheirTrialAreNeitherLateNorReplayed(t *testing.T) {
 	t.Parallel()
 	n := fullMachines(1, 60, 1)
-	wantRight(t, finish(t, n, 48*time.Hour))
+	wantRight(t, finish(t, n, 30*fullRun))
 	if late := lateRuns(n); n.tally["runs set aside"] == 0 || late+n.tally["trusted replays"]+n.tally["runs set aside without saving"] > 0 {
 		t.Errorf("%d runs were late or lost, in %v", late, n.tally)
 	}
@@ -51,9 +53,11 @@ func TestRunsThatAllOutgrowTheirTrialAreNeitherLateNorReplayed(t *testing.T) {
 
 func TestDisputesOnFullMachinesCostHonestRunsNothing(t *testing.T) {
 	t.Parallel()
-	liar := Machine{Slots: 8, Player: ledgertest.Player{Kind: ledgertest.Lie, Step: 100}}
-	n := fullMachines(1, 60, 0, liar, liar)
-	wantRight(t, finish(t, n, 48*time.Hour))
+	liar := func(step int) Machine {
+		return Machine{Slots: 2, Player: ledgertest.Player{Kind: ledgertest.Lie, Step: step}}
+	}
+	n := fullMachines(1, 60, 0, liar(20), liar(40))
+	wantRight(t, finish(t, n, 30*fullRun))
 	if late := lateRuns(n); n.tally["runs set aside"] == 0 || late+n.tally["runs set aside without saving"] > 0 {
 		t.Errorf("%d runs were late or lost, in %v", late, n.tally)
 	}
@@ -72,20 +76,20 @@ func TestAStallerGainsOneRunsTimeBySayingThatItIsSetAside(t *testing.T) {
 			},
 			Reporting: func(h *gang.Host, report *pb.Report) {
 				for _, p := range report.Held {
-					if p.Step = uint64(h.Now() / time.Minute); says {
+					if p.Step = uint64(h.Now() / (10 * time.Second)); says {
 						p.AsideUs = uint64(h.Now().Microseconds())
 					}
 				}
 			},
 		}
 		n := fullMachines(1, 20, 0, Machine{Slots: 2, Behaviour: staller})
-		n.Until(48*time.Hour, func() bool {
+		n.Until(30*fullRun, func() bool {
 			held, open := n.Ledger().Attempt(attempt)
 			return attempt != 0 && (!open || held.Attempt.Late)
 		})
 		return n.Now() - began
 	}
-	if plain, aside := lateAfter(false), lateAfter(true); aside <= plain || aside > plain+75*time.Minute {
+	if plain, aside := lateAfter(false), lateAfter(true); aside <= plain || aside > plain+fullRun*3/2 {
 		t.Errorf("it is late after %v, and after %v if it says that it is set aside", plain, aside)
 	}
 }

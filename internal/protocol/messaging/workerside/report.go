@@ -1,7 +1,6 @@
 package workerside
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -113,7 +112,7 @@ func (a *Planner) beat() time.Duration {
 		return minBeat
 	}
 	beat := maxBeat
-	if len(a.questions) > 0 || slices.ContainsFunc(a.wanted, func(t *attempt) bool { return !t.losingSince.IsZero() }) {
+	if len(a.questions) > 0 {
 		beat = minBeat
 	}
 	for _, t := range a.wanted {
