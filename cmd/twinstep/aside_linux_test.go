@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
@@ -54,7 +56,11 @@ type crowding struct {
 	args  map[[2]string][]string // by batch and job
 }
 
-func newCrowding(t *testing.T, runs uint64) *crowding {
+// workerOnDisk starts a worker whose directory, the last argument, is a disk of $0.
+const workerOnDisk = `for data; do :; done; mount -t tmpfs -o size="$0" none "$data" && exec twinstep worker "$@"`
+
+// newCrowding puts north on a disk of this size, unless that is empty.
+func newCrowding(t *testing.T, runs uint64, disk string) *crowding {
 	long.Test(t)
 	if _, err := exec.LookPath("gcc"); err != nil {
 		t.Skip("it needs gcc")
@@ -71,8 +77,16 @@ func newCrowding(t *testing.T, runs uint64) *crowding {
 	}
 	one := resources.ToRun(&pb.Spec{Bundle: added.Bundle}, nil)
 	limit := worker.OwnBytes + one.MemoryBytes() + (runs-1)*one.RunBytes + 1<<20
-	c.north, err = c.AddWorker(t.Context(), local.Worker{Name: "north", Owner: "north", Slots: 4, MemoryBytes: limit})
-	c.must(err)
+	command := []string{"twinstep", "worker"}
+	if disk != "" {
+		jailtest.Require(t, exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "none", c.dir).Run())
+		command = []string{"unshare", "-rm", "sh", "-c", workerOnDisk, disk}
+	}
+	command = append(command, "--name", "north", "--slots", fmt.Sprint(runs+1), "--nice", "0", "--memory", fmt.Sprint(limit), "--disk", "100GB")
+	token, err := c.Client.AddOwner(t.Context(), client.Owner{Name: "north", Slots: new(uint32(32))})
+	c.north = local.Command(command[0], filepath.Join(c.dir, "north"), token, command[1:]...)
+	c.must(err, c.north.Start())
+	t.Cleanup(c.north.Kill)
 
 	var meter sync.WaitGroup
 	meter.Go(func() {
@@ -152,50 +166,73 @@ func hasRoot(a *pb.Attempt) bool { return a.Root != nil }
 
 func (c *crowding) hasSetAside() bool { return strings.Contains(c.north.Log(1<<20), "set a run aside") }
 
-// expectNoHarm requires the outputs of native runs, and that north has made each run, and in one attempt.
-func (c *crowding) expectNoHarm() {
+// growAll has so many runs double their memory. A short one may end before the others have started, so they get longer until one is set aside.
+func (c *crowding) growAll(runs int, then func()) {
+	for days := 120; !c.hasSetAside(); days *= 2 {
+		if days > 4000 {
+			c.t.Fatalf("no run was set aside:\n%s", c.north.Log(1<<12))
+		}
+		batch := fmt.Sprint("days", days)
+		c.begin(batch, runs, *asideMiB, days)
+		if c.await(batch, "a run to be set aside", func(a *pb.Attempt) bool { return c.hasSetAside() || hasRoot(a) }); c.hasSetAside() {
+			then()
+			c.await(batch, "the roots", hasRoot)
+		}
+	}
+}
+
+// expectSameRoots requires that north has made each run in one attempt, and as a worker with no limit does.
+func (c *crowding) expectSameRoots() {
 	c.t.Helper()
-	for job, args := range c.args {
+	c.hire("south", "")
+	for job := range c.args {
 		c.twinstep("wait", job[0])
-		c.shell(fmt.Sprintf("twinstep results %s --out out-%[1]s && ./model %s && cmp log out-%[1]s/%[3]s/log", job[0], strings.Join(args, " "), job[1]))
 		story, err := c.Client.Job(c.t.Context(), job[0], job[1])
 		c.must(err)
 		own := slices.DeleteFunc(story.Job.Attempts, func(a *pb.Attempt) bool { return a.Owner != "north" })
-		if len(own) != 1 || !slices.Equal(own[0].Root, story.Job.Result.Root) || own[0].Silent {
+		if len(own) != 1 || !slices.Equal(own[0].Root, story.Job.Result.Root) || own[0].Silent || len(story.Verdicts) > 0 {
 			c.t.Error(c.twinstep("job", job[0], job[1]))
 		}
-	}
-	if strings.Contains(c.twinstep("verdicts", "--json"), `"worker":"north"`) {
-		c.t.Error(c.twinstep("verdicts"))
 	}
 	c.t.Log(c.north.Log(1 << 12))
 }
 
 func TestRunsThatAllOutgrowTheirTrialKeepWithinTheWorkersMemoryAndOutliveAKill(t *testing.T) {
-	c := newCrowding(t, 3)
-	c.begin("night", 3, *asideMiB, 200)
-	c.await("night", "a run to be set aside", func(a *pb.Attempt) bool { return c.hasSetAside() || hasRoot(a) })
-	if !c.hasSetAside() {
-		t.Fatalf("no run was set aside:\n%s", c.north.Log(1<<12))
+	c := newCrowding(t, 3, "")
+	c.growAll(3, func() { c.must(c.north.Restart()) })
+	c.expectSameRoots()
+}
+
+func TestARunIsSetAsideThoughTheDiskHasNoRoomToSaveIt(t *testing.T) {
+	c := newCrowding(t, 3, "32m")
+	c.growAll(3, func() {})
+	if c.expectSameRoots(); strings.Contains(c.north.Log(1<<20), "saved=true") {
+		t.Error("the disk had room")
 	}
-	c.must(c.north.Restart())
-	c.await("night", "the roots", hasRoot)
-	c.hire("south", "")
-	c.expectNoHarm()
 }
 
 func TestADisputeOnAFullMachineSetsItsRunAside(t *testing.T) {
-	c := newCrowding(t, 1)
-	c.begin("first", 1, 0, 60)
-	c.await("first", "a root", hasRoot)
-	c.begin("second", 1, 0, 800)
-	c.await("second", "the next run to start", func(a *pb.Attempt) bool { return a.Running.GetStep() > 0 })
-	c.hire("liar", "lie:step=1")
-	c.await("second", "a run to be set aside", func(a *pb.Attempt) bool { return c.hasSetAside() || hasRoot(a) })
-	if !c.hasSetAside() {
-		t.Fatalf("no run was set aside:\n%s", c.twinstep("job", "first", "j0"))
+	c := newCrowding(t, 1, "")
+	c.begin("disputed", 1, 0, 40)
+	c.await("disputed", "a root", hasRoot)
+	c.begin("endless", 1, 0, 1e9)
+	c.await("endless", "the next run to start", func(a *pb.Attempt) bool { return a.Running.GetStep() > 0 })
+	_, err := c.AddWorker(t.Context(), local.Worker{Name: "liar", Owner: "liar", Slots: 2, Misbehave: "lie:step=1"})
+	c.must(err)
+	var verdicts string
+	c.must(c.Until(t.Context(), "a verdict", func() (bool, error) {
+		verdicts = c.twinstep("verdicts", "--json")
+		return verdicts != "", nil
+	}))
+	if !c.hasSetAside() || !strings.Contains(verdicts, "wrong-step") || !strings.Contains(verdicts, `"worker":"liar"`) {
+		t.Fatalf("%s\n%s", verdicts, c.north.Log(1<<12))
 	}
-	c.must(c.Until(t.Context(), "a verdict", func() (bool, error) { return strings.Contains(c.twinstep("verdicts"), "wrong-step"), nil }))
-	c.hire("south", "")
-	c.expectNoHarm()
+	var before *pb.Attempt
+	c.await("endless", "the run to go on", func(a *pb.Attempt) bool {
+		before = cmp.Or(before, a)
+		return a.Running.GetStep() > before.Running.GetStep()+1
+	})
+	if story, err := c.Client.Job(t.Context(), "endless", "j0"); err != nil || story.Job.Attempts[0].Running == nil {
+		t.Errorf("%v\n%s", err, c.twinstep("job", "endless", "j0"))
+	}
 }

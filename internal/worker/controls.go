@@ -242,7 +242,7 @@ func (c *controller) update(now time.Time) {
 		s.State, s.Reason = state, reason
 	case w.heard == nil:
 		s.State, s.Reason = "offline", fmt.Sprint("it has no coordinator for now: ", cmp.Or(w.outage, errors.New("it is dialling one")))
-	case s.Running+s.Queued > 0:
+	case s.Running+s.Queued+s.SetAside > 0:
 		s.State, s.Reason = "working", w.heard.Notice
 	case s.Trouble != "":
 		s.State, s.Reason = "idle", "it is resting after this trouble: "+s.Trouble

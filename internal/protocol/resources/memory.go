@@ -1,7 +1,10 @@
 package resources
 
 import (
+	"time"
+
 	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -42,6 +45,14 @@ func Holding(spec *pb.Spec, bytes uint64) Usage {
 
 // Answering returns the memory of an answer that has to take an executable's steps. It uses what is spare.
 func Answering(bytes uint64) Usage { return Usage{SpareBytes: bytes} }
+
+// ToAnswer returns what is expected of that before the answer has begun. Most questions take no steps.
+func ToAnswer(spec *pb.Spec, q *pb.Question) Usage {
+	if program.KindOf(spec) != program.Executable || trace.ReplayTime(spec, q, time.Hour) == 0 {
+		return Usage{}
+	}
+	return Answering(usualRunBytes(spec))
+}
 
 // AnswerBytes returns the memory that is always kept for an answer. An executable's state is not part of that.
 func AnswerBytes(spec *pb.Spec) uint64 {

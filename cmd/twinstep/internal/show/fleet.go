@@ -61,6 +61,7 @@ func LocalWorker(out *terminal.Output, s worker.Status) error {
 	row(s.Running > 0, "running", "%s on its %s, the oldest for %s", terminal.Count(s.Running, "job"), terminal.Count(s.Slots, "slot"), terminal.Brief(time.Since(s.RunningSince)))
 	row(s.Running > 0 && s.State != "working" && s.State != "offline", "", "it finishes what it has; `twinstep worker pause now` hands that back")
 	row(s.Queued > 0, "queued", "%s, waiting for a slot or a download", terminal.Count(s.Queued, "job"))
+	row(s.SetAside > 0, "set aside", "%s, which will go on when there is memory", terminal.Count(s.SetAside, "job"))
 	row(s.Kept > 0, "keeping", "%s, in case the referee asks; it is answering about %d now", terminal.Count(s.Kept, "finished run"), s.Answering)
 	row(true, "contributed", "%s core-hours (%s), in %s", humanize.FtoaWithDigits(s.CoreHours, 3),
 		terminal.Brief(time.Duration(s.CoreHours*float64(time.Hour))), terminal.Count(s.Runs, "run"))

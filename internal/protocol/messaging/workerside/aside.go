@@ -154,7 +154,7 @@ func (a *Planner) countLostTime(now time.Time) {
 	if a.cfg.MemoryBytes == 0 {
 		return
 	}
-	unforeseen := a.crowded && (a.anyWork(func(w *work) bool { return w.kind == replying && w.wantedBytes > 0 }) ||
+	unforeseen := a.crowded && (a.toAnswer().SpareBytes > 0 ||
 		slices.ContainsFunc(a.wanted, func(t *attempt) bool {
 			return !t.ended() && (t.memoryBytes+t.snapshotBytes > 0 || t.isAside || t.unfinished != None)
 		}))

@@ -73,11 +73,21 @@ func (a *Planner) memory(counts func(*work) bool) (used resources.Usage) {
 
 func allWork(*work) bool { return true }
 
+// toAnswer returns the memory for the answers that are still to be made. A run that took it would only be set aside.
+func (a *Planner) toAnswer() (need resources.Usage) {
+	for _, q := range a.questions {
+		if q.answer == nil && a.traceFor(q.ask) != None {
+			need = need.Plus(resources.ToAnswer(q.task.Spec, q.ask.Question))
+		}
+	}
+	return need
+}
+
 // hasMemory reports whether a run can start beside the work in hand. If not,
 // it keeps later ones from starting, or small ones could hold it off for ever.
 func (a *Planner) hasMemory(need resources.Usage) bool {
 	if a.cfg.MemoryBytes > 0 && !a.crowded {
-		used := a.memory(allWork)
+		used := a.memory(allWork).Plus(a.toAnswer())
 		a.crowded = used.RunBytes+used.SpareBytes > 0 && used.Plus(need).MemoryBytes() > a.cfg.MemoryBytes
 	}
 	return !a.crowded

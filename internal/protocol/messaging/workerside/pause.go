@@ -52,7 +52,7 @@ type Activity struct {
 	RunningSince time.Time `json:"running_since,omitzero"`
 	// Queued runs wait for a slot or a download. Kept ones are finished, and their jobs are still open.
 	Queued int `json:"queued"`
-	// SetAside counts those of the queued runs that have made room in memory, and will go on where they were.
+	// SetAside counts the runs that have made room in memory, and will go on where they were.
 	SetAside  int `json:"set_aside,omitempty"`
 	Kept      int `json:"kept"`
 	Answering int `json:"answering"`
@@ -74,10 +74,10 @@ func (a *Planner) Activity() Activity {
 			}
 		case t.commitment != nil:
 			now.Kept++
+		case t.queued() && t.isAside:
+			now.SetAside++
 		case t.queued():
-			if now.Queued++; t.isAside {
-				now.SetAside++
-			}
+			now.Queued++
 		}
 	}
 	return now

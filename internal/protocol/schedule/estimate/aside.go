@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/resources"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -46,7 +45,7 @@ func (s *State) hearAside(w *Worker, a *Attempt, p *pb.Progress) (grown bool) {
 
 // rebuildsState reports whether an attempt's worker owes an answer that takes the memory of a run.
 func (a *Attempt) rebuildsState() bool {
-	return a.executable && a.Awaited() && trace.ReplayTime(a.Job.Spec, a.Question, time.Hour) > 0
+	return a.Awaited() && resources.ToAnswer(a.Job.Spec, a.Question).SpareBytes > 0
 }
 
 // memory returns what a granted attempt takes.

@@ -122,8 +122,8 @@ func (s *State) Refresh(w *Worker) {
 		if resources.Limited(w.Capacity) {
 			w.Used.Add(resources.AfterRun(a.Job.Spec, w.Capacity, a.Run, a.TraceMib))
 		}
-		if w.Capacity.GetMemoryBytes() > 0 && a.rebuildsState() {
-			w.Used.Usage = w.Used.Usage.Plus(resources.Answering(a.memory().RunBytes))
+		if w.Capacity.GetMemoryBytes() > 0 && a.Awaited() {
+			w.Used.Usage = w.Used.Usage.Plus(resources.ToAnswer(a.Job.Spec, a.Question))
 		}
 	}
 	rank := func(a *Attempt) int {
