@@ -142,6 +142,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [One snapshot moves a run to another machine](snapshots.md) | By argument. It holds 29 KB of leaves, against 1.6 MB of marks that could convict an heir. |
 | [A bookmark lets a run resume](long-runs.md) | 300 of 300 restarted runs resumed. |
 | [Limits on memory and disk follow from the job](worker-limits.md) | A slot with states of 256 MiB peaks at 1,100 MB, against 1,358. |
+| [A run counts with its trial's peak, and is set aside when memory runs short](setting-aside.md) | A worker with 128 GB takes 28 runs of 4 GiB, against 18, and one with 8 GB takes one. |
 | [A volunteer draws its own secret](invitations.md) | By argument: anybody with the invitation could take a name. |
 | [A pause is free, and so is handing work back once for each result](handing-back.md) | By argument: a liar saves a quarter of a timeout, and gets no further draw. |
 | [A worker is active, limited or barred](three-standings.md) | There had been eleven words. |

@@ -1,6 +1,6 @@
 # A worker's limits on memory and disk
 
-A machine must not be given more than it can hold. The figures are from a busy 32-core machine.
+A machine must not be given more than it can hold. The figures are from a busy 32-core machine. An executable now [counts with its trial's peak](setting-aside.md).
 
 ## Limits
 
