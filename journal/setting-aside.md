@@ -45,7 +45,7 @@ A run can be saved only at the end of a step, which at 4 GiB takes 34 s. We firs
 So **the first run to end a step goes**, unless much larger ones would do better. Among 28 that is within about a second, and there is no choice to revise.
 
 If all runs grow a little at once, all may wait in mid-step. So the worker keeps spare what takes one run to its limit, and lets a run grow only if some order remains in which each could reach its limit and leave (the banker's algorithm).
-That costs 1.9 GB of 128. An answer borrows the same spare memory, so a small one sets nothing aside. In a test of 150 random fleets in which only runs grow, none loses a step; without the banker's rule, BANKER of them do.
+That costs 1.9 GB of 128. An answer borrows the same spare memory, so a small one sets nothing aside. In a test of 150 random fleets in which only runs grow, none loses a step; without the banker's rule, 36 of them do.
 
 The last resort is to stop a run without saving it. It goes back to its last checkpoint, up to 45 minutes earlier. That happens when the disk has no room, or when an answer has waited a quarter of the time that the leader allows for handling its state.
 One run that waits alone forces nobody out: either way one slot is idle.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -25,7 +26,7 @@ func runOn(l *lab, input string, steps uint64, progress func(*child)) (root [][]
 	job := l.job(g, input, steps)
 	c := must(g.spawn(l.t.Context()))
 	defer c.end()
-	return c.call(l.t.Context(), runOp, [][]byte{encode(job.Task), job.Input, number(0), number(0), number(0), nil, nil, nil, nil, nil},
+	return c.call(l.t.Context(), runOp, [][]byte{encode(job.Task), job.Input, number(0), number(0), number(math.MaxUint64), number(0), nil, nil, nil, nil, nil},
 		&services{files: files{trace: new(trace.MemoryFile)}, progress: func(uint64) { progress(c) }})
 }
 
@@ -83,7 +84,7 @@ func TestAChildInAnEndlessStepEndsWithItsParent(t *testing.T) {
 	job := l.job(g, "loop", 9)
 	c := must(g.spawn(t.Context()))
 	defer c.end()
-	for _, f := range [][]byte{encode(job.Task), job.Input, number(0), number(0), number(0), nil, nil, nil, nil, nil} {
+	for _, f := range [][]byte{encode(job.Task), job.Input, number(0), number(0), number(math.MaxUint64), number(0), nil, nil, nil, nil, nil} {
 		c.queue(field, f)
 	}
 	must(0, c.send(runOp))

@@ -33,7 +33,7 @@ func lateRuns(n *Night) (late int) {
 	for _, b := range ledger.ReadBatches(n.Store, nil) {
 		for _, job := range ledger.ReadRecords(n.Store, b, nil) {
 			for _, a := range job.Attempts {
-				if (a.Late || a.Root == nil) && n.honest(a.Worker) {
+				if (a.Late || a.State == ledger.TimedOut || a.State == pb.AttemptState_ATTEMPT_STATE_FAILED) && n.honest(a.Worker) {
 					late++
 				}
 			}
@@ -83,6 +83,9 @@ func TestAStallerGainsOneRunsTimeBySayingThatItIsSetAside(t *testing.T) {
 			},
 		}
 		n := fullMachines(1, 20, 0, Machine{Slots: 2, Behaviour: staller})
+		for _, w := range n.Fleet {
+			w.Link = Link{} // on quick ones, the others would spend as long on hints as on their runs
+		}
 		n.Until(30*fullRun, func() bool {
 			held, open := n.Ledger().Attempt(attempt)
 			return attempt != 0 && (!open || held.Attempt.Late)

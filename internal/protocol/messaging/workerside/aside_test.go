@@ -214,6 +214,9 @@ func TestLeasesNeverPassTheLimitAndAllWorkEnds(t *testing.T) {
 				p.WentAside(w.id, time.Second, 1, !w.cut)
 			case w.waits:
 				over = false
+			case seed%4 < 2 && w.held > 0 && w.held < most: // all the way in one step, and in step with the others
+				p.Needs(now, w.id, w.held+1)
+				w.waits, over = true, false
 			case (chance < 8 || w.held == 0) && w.held < most:
 				p.Needs(now, w.id, w.held+1+random.Uint64N(most-w.held))
 				w.waits, over = true, false

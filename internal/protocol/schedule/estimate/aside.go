@@ -35,7 +35,7 @@ func (s *State) hearAside(w *Worker, a *Attempt, p *pb.Progress) (grown bool) {
 	if since > 0 && slices.ContainsFunc(w.Attempts, (*Attempt).rebuildsState) {
 		known = min(lost, s.Now-since)
 	}
-	believed := min(lost-known, max(Scale(s.LongestRun(a.Job), a.Turns())-a.excused, 0))
+	believed := min(lost-known, max(Scale(a.Timing.Run(a.Job), a.Turns())-a.excused, 0))
 	a.excused, a.Began, a.StartedAt = a.excused+believed, a.Began+known+believed, min(a.StartedAt+known+believed, s.Now)
 	if a.Since = max(a.Since, w.AdvancedAt); known+believed > 0 || a.executable { // which could as well claim steps without end
 		a.Since = s.Now
