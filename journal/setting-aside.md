@@ -42,7 +42,7 @@ Our first count never went down while a process lived. Twenty processes that eac
 ## Who gives way
 
 A run can be saved only at the end of a step, which at 4 GiB takes 34 s. We first meant to choose the youngest run. But it may itself be waiting for memory in mid-step, and then never gets there.
-So **the first run to end a step goes**, unless much larger ones would do better. Among 28 that is within about a second, and there is no choice to revise.
+So **the first run to end a step goes**, unless a much larger one would do better, or one that is twice as old. Among 28 that is within about a second, and there is no choice to revise.
 
 If all runs grow a little at once, all may wait in mid-step. So the worker keeps spare what takes one run to its limit, and lets a run grow only if some order remains in which each could reach its limit and leave (the banker's algorithm).
 That costs 1.9 GB of 128. An answer borrows the same spare memory, so a small one sets nothing aside. In a test of 150 random fleets in which only runs grow, none loses a step; without the banker's rule, 36 of them do.
@@ -62,19 +62,30 @@ A worker reports one more figure for each run: the time that it has lost, until 
 
 In the simulator a staller is late after 22 minutes of a run of 10, and after 35 if it says that it is set aside.
 
+## An independent attempt to break it
+
+It ran 61 random programs, with maps, `mremap`, `brk`, deep stacks, threads, forks and `exec`, plain and in the checking translation. The host never held more than had been asked for, but for 2.4 MB of code, which is reserved apart.
+A staller that said it was set aside made a simulated night no longer. It did not try ranks that wait for a lease. It found two things:
+
+- A run of 25 s was set aside for one of five minutes, and the leader excuses only the short one's time. Hence the rule on age. That helps a small batch which arrives in a long night, but not two runs that began together, since a worker is not told their lengths.
+- A job that forks and frees can count with more than its limit: 394 MiB for a limit of 256, of which the host held 210. That is safe, but it sets more aside than it needs to, and the banker's rule then promises nothing.
+
 ## The large night
 
 The simulator's workers now hold the states of their runs and answers, and a night fails if they pass `--memory`. `large-in-8GB` is the large night with 8 GB for each slot. Each job has the limit of a trial of its own size,
 and one in 20 grows by up to two fifths on the way. "Before" is the same code with the old sums.
 
-NIGHTS
+| `-shrink 100`, seed 1 | ratio | idle |
+| --- | --- | --- |
+| before | 1.62 | 34% |
+| after | **1.35** | 21% |
 
-    go test ./internal/testbed/sim -v -timeout 0 -targets -shrink 40 -seed 1 -run 'Targets/large-in-8GB'
+    go test ./internal/testbed/sim -v -timeout 0 -targets -shrink 100 -seed 1 -run 'Targets/large-in-8GB'
 
 ## What stands in the way
 
 - A program has one peak. If its members take from 2 to 6 GB, a trial of the largest wastes a third, and a trial of the smallest has runs set aside all night. The leader could learn each batch's peak from the reports, which now have it.
 - A worker with a limit still makes one large answer at a time. With leases it could make several, if answers could not then wait for each other.
-- A run can still be late, with no loss of standing, if it waits for a much longer run of another batch, if it goes back to a checkpoint more than once, or if a new leader hears of hours that it lost to answers.
+- A run can still be late, with no loss of standing, if it waits for a much longer run of about its own age, if it goes back to a checkpoint more than once, or if a new leader hears of hours that it lost to answers.
 - The child's own tables are counted only four times a second. Where Linux gives huge pages to all shared memory, the edge of each mapping can take 2 MiB more than is counted.
 - To make way for an urgent batch, `GivesWay` would have to say yes for lack of a slot too, and `planRuns` to let an urgent run pass one that is set aside.

@@ -40,7 +40,7 @@ func (k *keeper) mustGiveWay() bool {
 		return true
 	}
 	k.w.mu.Lock()
-	k.givesWay = k.w.planner.GivesWay(k.run.ID)
+	k.givesWay = k.w.planner.GivesWay(time.Now(), k.run.ID)
 	bytes := k.w.planner.Lease(k.run.ID)
 	k.w.mu.Unlock()
 	if k.givesWay {

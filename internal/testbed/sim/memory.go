@@ -145,7 +145,7 @@ func (w *Worker) offerToGiveWay() {
 		r.offers = true
 		step := max(r.Takes/time.Duration(max(ledgertest.Length(r.Task.Spec), 1)), 250*time.Millisecond)
 		w.ending(step-r.Ran()%step, func() {
-			if r.offers = false; r.Parked || !r.Open() || !w.planner.GivesWay(r.id) {
+			if r.offers = false; r.Parked || !r.Open() || !w.planner.GivesWay(w.clock(), r.id) {
 				return
 			}
 			r.Parked = true

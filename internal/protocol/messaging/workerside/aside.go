@@ -39,10 +39,18 @@ type aside struct {
 
 // GivesWay is asked whenever a [Run] could be saved. If it says so, the driver saves the run, and ends it with [Planner.WentAside].
 //
-// Steps are long, so the first run to ask is taken, unless much larger ones would do better.
-func (a *Planner) GivesWay(id ID) bool {
-	w := a.work(id)
-	if w == nil || !a.anyWork((*work).waits) || !slices.Contains(a.whoCouldGiveWay(), w) || !a.hasDiskToSave(w) {
+// Steps are long, so the first run to ask is taken, unless a much larger or older one would do better. An old run is
+// a long one, and can afford to wait. If it is the only one that waits already, it does so in the place of a young one.
+func (a *Planner) GivesWay(now time.Time, id ID) bool {
+	w, waiting := a.work(id), countOf(a.busy, func(w work) bool { return w.waits() })
+	if w == nil || waiting == 0 {
+		return false
+	}
+	able := a.whoCouldGiveWay()
+	isBetter := func(other *work) bool {
+		return (waiting == 1 || !other.waits()) && a.hasDiskToSave(other) && a.doing(other.id).runUs(now)/2 > a.doing(id).runUs(now)
+	}
+	if !slices.Contains(able, w) || !a.hasDiskToSave(w) || slices.ContainsFunc(able, isBetter) {
 		return false
 	}
 	w.givesWay = true

@@ -45,7 +45,7 @@ func (s *script) needs(work string, bytes uint64) {
 
 func (s *script) givesWay(run string, want bool) {
 	s.t.Helper()
-	if got := s.GivesWay(s.ids[run]); got != want {
+	if got := s.GivesWay(s.now, s.ids[run]); got != want {
 		s.t.Fatalf("%s gives way: %v", run, got)
 	}
 }
@@ -130,6 +130,23 @@ func TestWhenAllRunsGrowAtOnceOneCanAlwaysEndItsStep(t *testing.T) {
 	if lease := s.Lease(s.ids["run 2"]); lease < 6*gib {
 		t.Errorf("it goes on with %d bytes", lease)
 	}
+}
+
+func TestAYoungRunDoesNotGiveWayWhileAnOldOneCan(t *testing.T) {
+	s, o := full(t, 11*gib, 0)
+	s.expect("run 2, run 3")
+	s.pass(o, time.Hour)
+	s.finish(3)
+	s.expect("run 4")
+	s.pass(o, time.Minute)
+	s.needs("run 4", 6*gib)
+	s.needs("run 2", 6*gib)
+	s.expect("allow run 4")
+	s.givesWay("run 4", false)
+	s.pass(o, 20*time.Minute)
+	s.expect("")
+	s.finish(4)
+	s.expect("allow run 2")
 }
 
 func TestADrainingWorkerStillFinishesARunThatItHasSetAside(t *testing.T) {
@@ -221,7 +238,7 @@ func TestLeasesNeverPassTheLimitAndAllWorkEnds(t *testing.T) {
 				p.Needs(now, w.id, w.held+1+random.Uint64N(most-w.held))
 				w.waits, over = true, false
 			case chance < 19:
-				w.saving, over = !w.answers && p.GivesWay(w.id), false
+				w.saving, over = !w.answers && p.GivesWay(now, w.id), false
 			case w.answers:
 				p.Replied(w.id, &pb.Answer{Attempt: w.task.Attempt}, nil)
 				o.Asks = slices.DeleteFunc(o.Asks, func(a *pb.Ask) bool { return a.Attempt == w.task.Attempt })
