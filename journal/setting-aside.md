@@ -62,6 +62,11 @@ A worker reports one more figure for each run: the time that it has lost, until 
 
 In the simulator a staller is late after 22 minutes of a run of 10, and after 35 if it says that it is set aside.
 
+## On real processes
+
+`cmd/twinstep/aside_linux_test.go` has runs that all double at once, with a kill, and with a disk of 32 MB, and a dispute on a machine that holds one run. It follows the jails' memory files every 20 ms.
+One longer night had nine runs of 400 MiB that all doubled, on a worker with room for five, with three kills and a liar. A run was set aside six times, six disputes named the liar's step, and all nine jobs were accepted.
+
 ## An independent attempt to break it
 
 It ran 61 random programs, with maps, `mremap`, `brk`, deep stacks, threads, forks and `exec`, plain and in the checking translation. The host never held more than had been asked for, but for 2.4 MB of code, which is reserved apart.
