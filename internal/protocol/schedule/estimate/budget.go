@@ -338,3 +338,6 @@ func (o *Owner) Failing() bool { return o.lost+o.Late > failuresPerResult*o.Conf
 func (p *Party) showsNothing() bool {
 	return !slices.ContainsFunc(p.Owners, func(o *Owner) bool { return o.Known || o.Signed > 0 || o.Unconfirmed == 0 })
 }
+
+// MostHaveHeirs reports whether nearly all of the weight is online and interchangeable.
+func (s *State) MostHaveHeirs() bool { return float64(s.WithHeirs) > SurerShare*float64(s.Weight) }

@@ -44,7 +44,7 @@ func (w *Worker) Load(t *Timing, job *Job) float64 {
 
 // UsualRun returns a job's typical time on a worker of the usual size.
 func (s *State) UsualRun(job *Job) time.Duration {
-	return Scale(s.Timing(job).Run(job), turnsOn(job, s.UsualSlots))
+	return Scale(s.Timing(job).Likely(job), turnsOn(job, s.UsualSlots))
 }
 
 // noteUsualSlots finds the median of the workers' slots, by weight, so that no minority can move it.

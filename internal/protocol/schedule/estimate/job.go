@@ -24,6 +24,8 @@ type Job struct {
 	Handling   time.Duration
 	Steps      uint64 // those that it is expected to take
 
+	shownBy *Attempt // the run that has shown its length, or nil
+
 	Places [laneKinds]place
 	// Why it is among the troubled, and since when.
 	IsUnheard, Accused, Mishap bool
@@ -78,9 +80,11 @@ type Attempt struct {
 
 	view.Attempt
 
-	StartedAt time.Duration
-	restarts  int // how often its step has gone down
-	Download  Download
+	StartedAt      time.Duration
+	ReprievedUntil time.Duration // it is late, and has said that it ends by then
+	Absent         bool          // its worker has been away for longer than it takes to dial again
+	restarts       int           // how often its step has gone down
+	Download       Download
 	aside
 	// Up to which state the rules were asked whether it differs from the root that it checks, and whether it has checked enough.
 	ComparedTo, WeighedTo      uint64

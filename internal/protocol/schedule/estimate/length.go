@@ -59,11 +59,19 @@ func (w *Worker) claimedRun(a *Attempt) (time.Duration, bool) {
 	return Scale(a.Ran, float64(a.allSteps)/float64(max(a.Step, 1))), a.Step > 0 && a.Ran >= BriefRun/2
 }
 
-// RunOn returns how long a job should take on w. Its own finished runs count at once, since
-// the typical pace may be far too short until most of the fleet has finished one.
+// RunOn returns how long a job should take on w.
 func (w *Worker) RunOn(t *Timing, job *Job) time.Duration {
+	if !w.measured {
+		return w.timeFor(t, job)
+	}
+	return Scale(t.Likely(job), w.Slowness*w.Turns(job))
+}
+
+// timeFor is RunOn without the word of any other single worker. Its own finished runs count at once, since
+// the typical pace may be far too short until most of the fleet has finished one.
+func (w *Worker) timeFor(t *Timing, job *Job) time.Duration {
 	run := Scale(t.Run(job), w.Slowness)
-	for i := 0; !w.measured && i < len(w.Paces); i++ {
+	for i := 0; (!w.measured || t.usualStep > 0) && i < len(w.Paces); i++ {
 		if p := &w.Paces[i]; p.Timing == t {
 			run = max(run, Duration(p.finished()*job.Work))
 		}
@@ -82,15 +90,19 @@ func (w *Worker) AssumedSlowness() float64 {
 // TimeLeft estimates the rest of an attempt's run. One that should have ended
 // by now is expected to take as long again as it is overdue.
 func (s *State) TimeLeft(w *Worker, a *Attempt) time.Duration {
-	run, claimed := w.claimedRun(a)
-	if !claimed {
-		run = w.RunOn(a.Timing, a.Job)
-	}
-	if !a.Started || !claimed && !a.Timing.Known() {
+	run := w.RunOn(a.Timing, a.Job)
+	switch {
+	case !a.Started:
 		return run
+	case !a.executable:
+		if claim, ok := w.claimedRun(a); ok || a.Timing.Known() {
+			if ok {
+				run = claim
+			}
+			return (Scale(run, 1-a.share()) - (s.Now - a.Since)).Abs()
+		}
+	case a.Timing.Known(): // one that is due about now has, on average, as long to go as such estimates miss by
+		return max((run - a.Ran - (s.Now - a.Since)).Abs(), Scale(run, a.Timing.missOf(a.Job)))
 	}
-	if a.executable {
-		return (run - a.Ran - (s.Now - a.Since)).Abs()
-	}
-	return (Scale(run, 1-a.share()) - (s.Now - a.Since)).Abs()
+	return run
 }

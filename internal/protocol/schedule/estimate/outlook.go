@@ -68,7 +68,7 @@ func (s *State) measureUnstarted(q *Queue) {
 	}
 	var all, left, count float64
 	for _, job := range o.profile {
-		run := float64(t.Run(job))
+		run := float64(t.Likely(job))
 		if all += run; job.Index >= q.Batch.Started || job == o.profile[len(o.profile)-1] {
 			left, count, o.LastRun = left+run, count+1, Duration(run)
 		}
@@ -99,12 +99,17 @@ func (s *State) NearsEnd(job *Job) bool {
 // MayGiveUpEarly is NearsEnd for a worker that is there, and is only thought to be too slow.
 func (s *State) MayGiveUpEarly(job *Job) bool {
 	q := job.LiveQueue()
-	return s.NearsEnd(job) && (q.AllStarted() || s.MayHurry(q, job)) && s.CanReplay(job)
+	return s.NearsEnd(job) && (q.AllStarted() || s.MayHurry(q, job, false)) && s.CanReplay(job)
 }
 
-// MayHurry limits what a wrong estimate, or an attacker, can cost in runs that were not needed.
-func (s *State) MayHurry(q *Queue, job *Job) bool {
-	return float64(q.Outlook.hurried+s.UsualRun(job)) <= hurriedShare*float64(q.Outlook.Work)
+// MayHurry limits what a wrong estimate, or an attacker, can cost in runs that were not needed. That share of a small batch is
+// less than one run. So a few are always allowed on trusted machines that have nothing else to do.
+func (s *State) MayHurry(q *Queue, job *Job, onSpare bool) bool {
+	share := hurriedShare
+	if onSpare {
+		share = max(share, leastHurriedRuns/float64(2*q.Batch.Jobs))
+	}
+	return float64(q.Outlook.hurried+s.UsualRun(job)) <= share*float64(q.Outlook.Work)
 }
 
 func (s *State) NoteHurry(job *Job) {

@@ -54,7 +54,7 @@ func (w *Worker) DeclaredOn(t *Timing, job *Job) time.Duration {
 
 // longestOn is the run time for which w's time limit leaves no doubt. The referee may have timed no more than a short trial.
 func (w *Worker) longestOn(t *Timing, job *Job) time.Duration {
-	return max(w.RunOn(t, job), w.DeclaredOn(t, job))
+	return max(w.timeFor(t, job), w.DeclaredOn(t, job))
 }
 
 // HasTimeFor reports whether w's time limit would let it be given a job, if it had nothing else.
@@ -74,7 +74,7 @@ func (s *State) HasTimeAfter(w *Worker, job *Job, wait time.Duration) bool {
 		return true
 	case !lasts(w.DeclaredOn(t, job)) && s.leavesToOthers(w, t, job):
 		return false
-	case lasts(w.RunOn(t, job)):
+	case lasts(w.timeFor(t, job)):
 		return true
 	case !s.TooLong(t):
 		return false
@@ -135,7 +135,7 @@ func (s *State) TooLong(t *Timing) bool {
 			}
 		}
 	}
-	parties, tooLong := s.tooFewLast(func(w *Worker) bool { return w.Suits(t.Job) }, func(w *Worker) bool { return w.Lasts(w.RunOn(t, t.Job)) })
+	parties, tooLong := s.tooFewLast(func(w *Worker) bool { return w.Suits(t.Job) }, func(w *Worker) bool { return w.Lasts(w.timeFor(t, t.Job)) })
 	// A party that has the time may be a staller, so it is not waited for beyond two runs.
 	if q := t.Job.LiveQueue(); parties == 0 || q != nil && s.Now-q.OpenedAt > 2*t.Run(t.Job) {
 		t.OtherPace = 0

@@ -43,7 +43,12 @@ type Timing struct {
 	OtherPace float64 // the quickest that those with enough time have shown, or zero if they are not waited for
 	Trials    map[string]*Trial
 
-	votes []vote // within one sweep
+	// For executables: see pace.go and lessons.go.
+	usualStep          float64
+	stepMiss, workMiss float64
+	lessons            lessons
+
+	votes, stepVotes []vote // within one sweep
 }
 
 // A sample is a job that the referee is to time.
@@ -213,32 +218,3 @@ func (s *State) takeTiming(t *Timing, job *Job, run time.Duration) {
 		}
 	}
 }
-
-// A Pace is one worker's recent time for each unit of work, by its own word. Keeping
-// the two sums apart lets long runs outweigh short ones, which are mostly overhead.
-type Pace struct {
-	Timing   *Timing
-	ns, work float64
-	// From the last refresh: the pace of its first run, if that shows yet, and all its runs.
-	running float64
-	tally
-	// The life of the worker in which only a wait for slots left it too little time for a run, if there was one.
-	TooBusyIn *uint64
-}
-
-func (w *Worker) Pace(t *Timing) *Pace {
-	i := slices.IndexFunc(w.Paces, func(p Pace) bool { return p.Timing == t })
-	if i < 0 {
-		i, w.Paces = len(w.Paces), append(w.Paces, Pace{Timing: t})
-	}
-	return &w.Paces[i]
-}
-
-func (p *Pace) add(ran time.Duration, job *Job) {
-	p.ns, p.work = p.ns*paceMemory+float64(max(ran, 1)), p.work*paceMemory+job.Work
-}
-
-func (p *Pace) finished() float64 { return p.ns / max(p.work, 1) }
-
-// current returns the slower of its finished runs and its first running one, or zero.
-func (p *Pace) current() float64 { return max(p.finished(), p.running) }

@@ -1,7 +1,6 @@
 package estimate
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,16 +37,15 @@ func (a *Attempt) IsOnCourse() bool {
 // sumUp is the last part of a refresh.
 func (s *State) sumUp(w *Worker) {
 	for i := range w.Paces {
-		w.Paces[i].tally, w.Paces[i].running = tally{}, 0
+		p := &w.Paces[i]
+		p.tally, p.work.running, p.step.running, p.late = tally{}, 0, 0, false
 	}
 	w.SummedAt, w.summedSlowness, w.runTime = s.Now, w.Slowness, 0
 	slots, freeIn, behind := w.UsableSlots(), Longest, time.Duration(0)
 	for i, a := range w.Queue {
 		p, job := w.Pace(a.Timing), a.Job
 		if p.Runs++; p.Runs == 1 {
-			if run, known := w.claimedRun(a); known {
-				p.running = float64(run) / job.Work / a.Turns()
-			}
+			p.follow(a)
 		}
 		if a.Started {
 			p.Started++
@@ -109,8 +107,11 @@ func (s *State) TimeRuns(queues []*Queue) {
 			p := &w.Paces[i]
 			p.Timing.Queue.Tally.add(p.after(s.Now - w.SummedAt))
 			// A worker can lie about its progress, so progress alone can raise its vote only so far.
-			if pace := min(p.current(), max(p.finished(), UnknownSlowness*p.Timing.Slowest)); pace > 0 && s.Working(w) && !w.Trusted && !w.Party.Invited {
+			if pace := min(p.work.current(), max(p.finished(), UnknownSlowness*p.Timing.Slowest)); pace > 0 && s.Working(w) && !w.Trusted && !w.Party.Invited {
 				p.Timing.votes = append(p.Timing.votes, vote{pace, w.weight, p.finished() > 0})
+			}
+			if pace := p.step.current(); pace > 0 && s.Working(w) && !w.Trusted {
+				p.Timing.stepVotes = append(p.Timing.stepVotes, vote{pace: pace, weight: w.weight})
 			}
 		}
 	}
@@ -122,6 +123,7 @@ func (s *State) TimeRuns(queues []*Queue) {
 		for _, t := range q.Timings {
 			s.guess(t)
 			t.countVotes(voters)
+			t.countStepVotes()
 			now := estimates{t.Run(t.Job), t.Expected(t.Job), t.Known(), t.Shown}
 			if t.moved = hasMoved(float64(now.run), float64(t.told.run)) || hasMoved(float64(now.expected), float64(t.told.expected)) || now.known != t.told.known || now.shown != t.told.shown; t.moved {
 				t.told = now
@@ -133,9 +135,9 @@ func (s *State) TimeRuns(queues []*Queue) {
 		moved := false
 		for i := range w.Paces {
 			p := &w.Paces[i]
-			work := max(p.work, p.Timing.Job.Work)
-			if moved = moved || p.Timing.moved; p.current() > 0 {
-				ran, typical = ran+work*p.current(), typical+work*p.Timing.pace()
+			usual, slowness := max(p.work.units, p.Timing.Job.Work)*p.Timing.pace(), p.slowness()
+			if moved = moved || p.Timing.moved; slowness > 0 {
+				ran, typical = ran+usual*slowness, typical+usual
 			}
 		}
 		if typical > float64(BriefRun) {
@@ -162,15 +164,8 @@ func (t *Timing) countVotes(voters float64) {
 		abstaining -= v.weight
 	}
 	votes := append(t.votes, vote{pace: t.referee, weight: abstaining})
-	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.pace, b.pace) })
-	below := 0.0
-	for _, v := range votes {
-		// Of two equal halves the faster one counts, whatever the rounding.
-		const rounding = 1e-6
-		if below += v.weight; below >= voters/2-rounding && voters > 0 {
-			t.typical = v.pace
-			break
-		}
+	if voters > 0 {
+		t.typical = median(votes, voters)
 	}
 	agreeing := 0.0
 	for _, v := range votes {

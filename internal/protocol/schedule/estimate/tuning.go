@@ -102,8 +102,10 @@ const (
 	profileJobs, outlooksPerRun = 32, 64
 	// After a mishap, a job may need this many run times: a check, the rebuilding of states, and a finish or another check.
 	RunsAfterMishap = 3
-	// The runs that are made only to end sooner stay within this share of a batch's work.
-	hurriedShare = 0.01
+	// Critical runs are kept for interchangeable owners if those have this share of the weight.
+	SurerShare = 0.75
+	// The runs that are made only to end sooner stay within this share of a batch's work, or this many runs if that is more.
+	hurriedShare, leastHurriedRuns = 0.01, 16
 )
 
 // Timing.
@@ -114,6 +116,14 @@ const (
 	comparableSteps = 16
 	// Each finished run keeps this much of the weight of a worker's earlier ones.
 	paceMemory = 0.75
+	// An executable's pace shows after this many steps.
+	stepsForPace = 8
+	// No worker's word makes a job more than this many times as short as its estimate, or teaches that jobs are so much longer.
+	farFromGuess = 4
+	// Declared lengths are corrected once so many jobs have had a run. Differences among them count from this variance on, over their mean's square.
+	leastLessons, leastSpread = 3, 0.05
+	// A run is taken to miss its estimate by this share at first. Each one that ends changes that by this factor.
+	firstMiss, missStep = 0.25, 1.25
 )
 
 // Waiting.

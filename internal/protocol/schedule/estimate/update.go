@@ -142,7 +142,10 @@ func (s *State) updateAttempt(a *Attempt) {
 	if a.WeighedTo = 0; a.Committed && !a.timed {
 		if a.timed, w.finished, w.AdvancedAt = true, true, s.Now; !a.Failed && a.Finishes == 0 {
 			p := w.Pace(a.Timing)
-			p.add(Scale(max(a.Run, s.SeenRunning(a)), 1/a.Turns()), a.Job)
+			if a.executable && !a.Inherits {
+				a.Timing.learn(a)
+			}
+			p.finish(a, Scale(max(a.Run, s.SeenRunning(a)), 1/a.Turns()))
 			a.Timing.Trials[w.PartyName].finish(p.finished())
 			a.Timing.slowestFinished = max(a.Timing.slowestFinished, p.finished())
 		}

@@ -279,14 +279,8 @@ func (s *State) slotTime(w *Worker, a *Attempt) time.Duration {
 	if !a.Started && !s.HasStaged(w, a.Job.Queue) {
 		return 0
 	}
-	if a.EndsUnforeseen() {
+	if w.EndsUnforeseen(a.Timing, a.Job) {
 		return Lead
 	}
 	return a.Left
-}
-
-// EndsUnforeseen reports whether a run is of a long executable. Nobody knows to within the lead
-// when that will exit, so a run that was queued behind it could wait for an hour.
-func (a *Attempt) EndsUnforeseen() bool {
-	return a.executable && a.Timing.Run(a.Job) > NegligibleDelaysPerRun*time.Second
 }

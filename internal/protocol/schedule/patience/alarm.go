@@ -87,7 +87,7 @@ func (s *Supervisor) calmUntil(w *estimate.Worker) time.Duration {
 		s.noteQuestion(a)
 		run := estimate.Scale(a.Timing.Expected(job), estimate.LeastOfEstimate)
 		until = min(until, a.Began+earned(a)+max(estimate.Milliseconds(a.AllowedMs), estimate.Scale(run, estimate.DeadlineFactor+estimate.DeadlineMargin)))
-		uneasy = uneasy || a.WasLate || a.Stopping || a.Finishes != 0
+		uneasy = uneasy || a.WasLate || a.Stopping || a.Finishes != 0 || a.Absent || isNeedless(a)
 		if silence := s.Timeouts.Progress + run/progressPerRun; a.Started {
 			until, uneasy = min(until, a.Since+silence), uneasy || s.isFarBehind(a, estimate.Scale(a.Ran, 1/estimate.LeastOfEstimate))
 		} else {
@@ -110,7 +110,7 @@ func (s *Supervisor) wantsMoreAt(w *estimate.Worker) time.Duration {
 	}
 	at := estimate.Never
 	for _, a := range w.Queue {
-		if spare >= 0 && a.Started && !a.EndsUnforeseen() {
+		if spare >= 0 && a.Started && !w.EndsUnforeseen(a.Timing, a.Job) {
 			at = min(at, s.Now+max(max(a.Left-estimate.Lead, 0)+spare/slots, estimate.BriefRun/2))
 		}
 	}

@@ -151,6 +151,7 @@ func (s *Supervisor) checkRuns(w *estimate.Worker, elapsed time.Duration) {
 			patience = max(own, slowest)
 		}
 		slowest = max(slowest, patience)
+		s.noteAbsence(w, a)
 		allowed, due := s.allowedFor(a)
 		if !a.Timing.Known() && s.Now-a.Began > allowed {
 			s.NeedTiming(a.Timing)
@@ -171,9 +172,9 @@ func (s *Supervisor) checkRuns(w *estimate.Worker, elapsed time.Duration) {
 		case !due || s.Full():
 		case a.Timing.Known() && s.overdue(w, a, s.Now-a.Since, patience):
 			s.close(a, ledgerpb.Close_REASON_SILENT)
-		case s.abandoned(w, a), s.overrun(a):
+		case s.abandoned(w, a), s.overrun(a), isNeedless(a):
 			s.close(a, ledgerpb.Close_REASON_LATE)
-		case !a.WasLate && (taken > allowed+earned(a)+crowding && s.Now >= RollCall || s.deserted(w, a) || s.crawls(a) || s.stalls(w, a)):
+		case !a.WasLate && (taken > allowed+earned(a)+crowding && s.Now >= RollCall || s.deserted(w, a) || s.givesWay(a) || s.crawls(a) || s.stalls(w, a)):
 			if w.Present {
 				s.NoteHurry(a.Job)
 			}

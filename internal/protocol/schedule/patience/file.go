@@ -21,7 +21,7 @@ func (s *Supervisor) File(job *estimate.Job) {
 	}
 	s.SetUnheard(job, unheard)
 	job.Accused = accused
-	job.Mishap = job.Open && (hadMishap(job) || slices.ContainsFunc(job.Attempts, func(a *estimate.Attempt) bool { return a.Contradicts && a.Granted() }))
+	job.Mishap = job.Open && hadMishap(job)
 	var watch *estimate.Lane
 	if job.IsUnheard || job.Accused || job.Mishap {
 		watch = &s.Troubled
@@ -81,7 +81,7 @@ func (s *Supervisor) fileWants(job *estimate.Job) {
 	// who give jobs back, and so are always idle, could use up all of a job's attempts.
 	case len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.Batch.BothAtOnce:
 		l, s.WorkForAll = &q.Untried, s.WorkForAll || !q.Untried.Has(job)
-	case !s.AwaitsHeir(job):
+	case !s.AwaitsHeir(job) && !s.awaitsLateRun(job):
 		if l = &q.Undrawn; !q.InUndrawn {
 			q.InUndrawn, s.Line.Undrawn = true, append(s.Line.Undrawn, q)
 		}

@@ -21,9 +21,12 @@ func (s *Supervisor) turnToTrusted(job *estimate.Job) bool {
 	lost := job.Attempt(job.Finishable)
 	if lost == nil {
 		return true
+	} else if s.endsWithin(lost, s.Timeouts.Delay()+s.UsualRun(job)/GracesPerRun) {
+		return false
 	}
 	if w := lost.Worker; lost.Granted() && !w.Present && s.worthFinishing(job, lost.SignedTo) {
-		if !s.mayBeRestarting(w, lost) {
+		// One that has only given way to a replay is not closed any sooner for that.
+		if !s.mayBeRestarting(w, lost) && (!lost.Absent || s.Now-w.HeardAt > s.graceForAbsence(job.Queue)) {
 			s.close(lost, ledgerpb.Close_REASON_LATE)
 		}
 		return false

@@ -30,6 +30,9 @@ type Supervisor struct {
 	WorkForAll  bool // has come up since the last plan
 	Young       bool // a young batch has runs to give, in this plan
 
+	// Whether there were spare trusted machines at the last sweep, and whether one had a free slot.
+	hasSpare, spareIsIdle bool
+
 	alarms                 alarms
 	questions              []*estimate.Attempt // see [Supervisor.noteQuestion]
 	peakCongestion, peakAt time.Duration       // the most of late that the lag has added to timeouts

@@ -37,6 +37,12 @@ const (
 	tooQuickShare = 1.0 / 16
 	// However long a run is, a job that nears its batch's end waits only this long for it to get going.
 	longestStall = 5 * time.Minute
+	// A late run that is about to end has this part of a run before it gets a spare.
+	runPerLateWait = 2
+	// To rebuild a state takes up to this part of a run.
+	runPerRebuild = 2
+	// In a batch of up to so many jobs, idle trusted workers also take some that have had no mishap.
+	smallBatchJobs = 256
 )
 
 // Waiting.

@@ -73,7 +73,7 @@ func (s *Scheduler) requestDraws(k *kin) {
 		}
 		s.rules = nil
 	})
-	for _, d := range append(c.sure.lists[:], c.again, c.checks, c.starts, c.short.standIns, c.short.online) {
+	for _, d := range append(c.sure.lists[:], c.quick, c.again, c.checks, c.starts, c.short.standIns, c.short.online) {
 		for jobs := range slices.Chunk(d.GetJobs(), view.JobsPerEntry) {
 			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: d.Ranking, StandIn: d.StandIn, Jobs: jobs}}})
 		}
@@ -85,14 +85,14 @@ func (s *Scheduler) requestDraws(k *kin) {
 
 // A drawing is the commands that are being put together from one ranking.
 type drawing struct {
-	r                     *ranking
-	again, checks, starts draws
-	sure                  sureDraws
-	short                 *shortfall
+	r                            *ranking
+	again, checks, starts, quick draws
+	sure                         sureDraws
+	short                        *shortfall
 }
 
 func (c *drawing) jobs() int {
-	return c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + len(c.short.standIns.Jobs) + len(c.short.online.Jobs)
+	return len(c.quick.GetJobs()) + c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + len(c.short.standIns.Jobs) + len(c.short.online.Jobs)
 }
 
 // requestDrawFor adds a job to the command that suits it, if any does.
@@ -110,6 +110,7 @@ func (s *Scheduler) requestDrawFor(c *drawing, q *estimate.Queue, e estimate.Wai
 		candidates = []*estimate.Attempt{nil}
 	}
 	switch {
+	case (len(candidates) == 0 || job.Replayed) && s.requestQuickDraw(c, q, job):
 	case slices.ContainsFunc(candidates, func(a *estimate.Attempt) bool {
 		// With a trusted replay, any ranking is enough for a draw. One that left out the only
 		// honest parties would let the others use up the job's attempts.
@@ -182,4 +183,23 @@ func (s *Scheduler) drawFor(q *estimate.Queue, r *ranking, job *estimate.Job, ch
 	return &ledgerpb.DrawFor{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: checked.IdOrZero(), AllowedMs: s.Allowed(q, job, finish).Milliseconds(),
 	}
+}
+
+// requestQuickDraw is for a run whose draw bounds no odds, because it checks nothing or its job has a trusted replay. If the job is
+// short of time, only the first few parties are listed. Those may be stallers that claim to be idle, so they get few such tries.
+func (s *Scheduler) requestQuickDraw(c *drawing, q *estimate.Queue, job *estimate.Job) bool {
+	if job.Ended || q.Batch.BothAtOnce || len(job.Draws) >= quickDrawsPerJob || !s.Critical(job, estimate.RunsAfterMishap) || s.mostHaveHeirs(q, c.r) {
+		return false
+	}
+	if c.quick.HoldDraws == nil {
+		places := max(2, len(c.r.parties)/partiesPerQuickOne)
+		c.quick = s.newDraws(c.r, func(p *contender) bool {
+			listed := places > 0 && !p.busy && !p.Doubtful && s.mayGoFirst(q, c.r, p.Party)
+			if listed {
+				places--
+			}
+			return listed
+		})
+	}
+	return s.requestDraw(c.quick, q, c.r, job, nil)
 }

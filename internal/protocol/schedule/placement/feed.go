@@ -19,6 +19,13 @@ func (s *Scheduler) feed(queues []*estimate.Queue) {
 	if !s.HasVolunteers {
 		rounds = rounds[1:]
 	}
+	// Jobs start longest first, so the quickest machines choose first. Runs that give hints need many slots more than a quick one.
+	if slices.ContainsFunc(queues, func(q *estimate.Queue) bool { return q.Outlook.End > 0 && !s.spreads(q) }) {
+		quick := func(most float64) func(*estimate.Worker) bool {
+			return func(w *estimate.Worker) bool { return w.Slowness <= most && !w.Owner.Favoured && idle(w) }
+		}
+		rounds = slices.Insert(rounds, 0, quick(1/estimate.AboutAsFast), quick(estimate.AboutAsFast))
+	}
 	for _, due := range rounds {
 		for n := len(s.hungry); n > 0; {
 			n = s.turn(queues, n, due)
@@ -237,32 +244,25 @@ func (s *Scheduler) grantOwed(q *estimate.Queue, w *estimate.Worker, urgent bool
 	for len(o.Debts) > 0 && !o.Debts[0].Owed {
 		o.Debts = o.Debts[1:]
 	}
-	i := slices.IndexFunc(o.Debts[:min(len(o.Debts), estimate.MaxSearch)], func(d estimate.Debt) bool {
-		return d.Owed && d.Job.RecentAttempts < view.MaxAttempts && s.Fits(w, d.Job) &&
-			!s.poorPlace(w, d.Job, s.Now-s.At(d.SinceMs), len(s.Party(d.Party).Workers))
-	})
+	i := -1
+	// Long runs go longest first, each to a machine that is quick enough for it. The night then ends on the short ones.
+	chooses := q.Outlook.End > 0 && !s.pressing(o)
+	for j, d := range o.Debts[:min(len(o.Debts), estimate.MaxSearch)] {
+		if !d.Owed || d.Job.RecentAttempts >= view.MaxAttempts || i >= 0 && s.UsualRun(d.Job) <= s.UsualRun(o.Debts[i].Job) || !s.Fits(w, d.Job) ||
+			s.poorPlace(w, d.Job, s.Now-s.At(d.SinceMs), len(s.Party(d.Party).Workers)) {
+			continue
+		}
+		if s.suitsDebt(q, w, o, d) {
+			i = j
+		}
+		if !chooses {
+			break
+		}
+	}
 	if i < 0 {
 		return false
 	}
-	// Decide whether w is fast enough. The party's quickest workers always get the run, and so does any that would
-	// finish it before they could get to it. A slower one gets it only if it would meet the deadline and not delay
-	// the batch.
 	d := o.Debts[i]
-	standing := s.ranked(q, d.Job).byParty[w.PartyName]
-	if s.leavesToStaged(q, w, standing, o) || s.leavesToIdler(q, w, w.Party.Workers, d.SinceMs) || s.leavesToEarlier(w, d) {
-		return false
-	}
-	// A party's quickest worker may be one that only stalls, and would use up the job's attempts.
-	timeouts := func(by func(*estimate.Attempt) bool) int {
-		return len(slices.DeleteFunc(slices.Clone(d.Job.Attempts), func(a *estimate.Attempt) bool { return !a.TimedOut || !by(a) }))
-	}
-	relieves := timeouts(func(a *estimate.Attempt) bool { return a.Party == d.Party }) > 2*timeouts(func(a *estimate.Attempt) bool { return a.WorkerID == w.Id })+1
-	if standing != nil && !relieves && s.prospect(w, d.Job) > max(estimate.Scale(standing.quickest, estimate.AboutAsFast), standing.wait+standing.run) {
-		allowed := max(s.TimeUntil(d), s.UsualAllowance(d.Job, estimate.Scale(patience.AllowedRun(s.Timing(d.Job), d.Job, w.Slowness), w.Turns(d.Job))))
-		if w.Suspect || !s.inTime(w, d.Job, max(s.Backlog(q), standing.wait)) || estimate.Scale(s.prospect(w, d.Job), estimate.AboutAsFast) > allowed {
-			return false
-		}
-	}
 	o.Debts[i], o.Debts = o.Debts[0], o.Debts[1:]
 	q.Unfile(d.Drawn)
 	s.grant(q, d.Job, w, urgent || q.Urgent || len(d.Job.Draws) > 1, s.TimeUntil(d))
@@ -311,4 +311,29 @@ func (s *Scheduler) lookAhead(q *estimate.Queue, w *estimate.Worker) {
 			q.PassUntil = q.Looked + 1
 		}
 	}
+}
+
+// suitsDebt reports whether w is fast enough. The party's quickest workers always get the run, and so does any that would
+// finish it before they could get to it. A slower one gets it only if it would meet the deadline and not delay
+// the batch.
+func (s *Scheduler) suitsDebt(q *estimate.Queue, w *estimate.Worker, o *estimate.Owed, d estimate.Debt) bool {
+	r := s.ranked(q, d.Job)
+	standing := r.byParty[w.PartyName]
+	if s.leavesToStaged(q, w, standing, o) || s.leavesToIdler(q, w, w.Party.Workers, d.SinceMs) || s.leavesToEarlier(w, d) {
+		return false
+	}
+	// A party's quickest worker may be one that only stalls, and would use up the job's attempts.
+	timeouts := func(by func(*estimate.Attempt) bool) int {
+		return len(slices.DeleteFunc(slices.Clone(d.Job.Attempts), func(a *estimate.Attempt) bool { return !a.TimedOut || !by(a) }))
+	}
+	relieves := timeouts(func(a *estimate.Attempt) bool { return a.Party == d.Party }) > 2*timeouts(func(a *estimate.Attempt) bool { return a.WorkerID == w.Id })+1
+	if standing == nil || relieves {
+		return true
+	}
+	k := r.relative(d.Job)
+	if s.prospect(w, d.Job) <= max(estimate.Scale(standing.quickest, k*estimate.AboutAsFast), standing.endOf(k)) {
+		return true
+	}
+	allowed := max(s.TimeUntil(d), s.UsualAllowance(d.Job, estimate.Scale(patience.AllowedRun(s.Timing(d.Job), d.Job, w.Slowness), w.Turns(d.Job))))
+	return !w.Suspect && s.inTime(w, d.Job, max(s.Backlog(q), standing.wait)) && estimate.Scale(s.prospect(w, d.Job), estimate.AboutAsFast) <= allowed
 }

@@ -117,7 +117,11 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	if w.Queued < w.Slots && !w.Suspect && !w.Trusted {
 		s.rush(q.Run) // a slot is idle until this is logged
 	}
-	s.Count(w, job, w.Load(t, job), w.RunOn(t, job), urgent, false)
+	run := w.RunOn(t, job)
+	if w.EndsUnforeseen(t, job) {
+		run = estimate.Lead
+	}
+	s.Count(w, job, w.Load(t, job), run, urgent, false)
 	if !w.Trusted { // start-time fair queueing: a batch saves up no credit while it is idle
 		s.virtual = max(s.virtual, q.Service)
 		q.Service = s.virtual + estimate.Scale(t.Run(job), estimate.Cores(job))

@@ -46,6 +46,7 @@ type contender struct {
 	wait, run, finish time.Duration
 	owing             time.Duration // the part of that wait which is for runs that it owes
 	quickest          time.Duration // the best prospect of any of its workers
+	fastest           slot          // after those runs. It may be a better place for a longer job.
 	// What it holds already would keep it from starting the job within any deadline.
 	busy bool
 	// No run that it has would make room for the job by ending.
@@ -204,12 +205,17 @@ func (s *Scheduler) contendWith(q *estimate.Queue, r *ranking, p *estimate.Party
 	free.order()
 	unburdened := free[0].finish
 	c.busy = !slices.ContainsFunc(free, func(f slot) bool { return f.finish-f.run <= patience.MaxAllowedWaitRuns*s.MeanRun })
-	for range q.OwedBy(p.Name) {
-		free[0].finish = min(free[0].finish+free[0].run, estimate.Longest)
+	for i := range q.OwedBy(p.Name) {
+		run := free[0].run
+		if q.Outlook.End > 0 {
+			run = estimate.Scale(run, r.relative(q.Owed[p.Name].Debts[i].Job))
+		}
+		free[0].finish = min(free[0].finish+run, estimate.Longest)
 		free.sink(0)
 	}
 	c.finish = free[0].finish + owedElsewhere/time.Duration(len(free))
 	c.run, c.wait, c.owing = free[0].run, c.finish-free[0].run, c.finish-unburdened
+	c.fastest = slices.MinFunc(free, func(a, b slot) int { return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.finish, b.finish)) })
 	if s.mayDeal(q) {
 		c.free = slices.Clone(free)
 	}
@@ -301,4 +307,20 @@ func (s *Scheduler) mayGoFirst(q *estimate.Queue, r *ranking, p *estimate.Party)
 	}
 	return p.MayStart && (r.canCheck(q, p) || r.checkable == 0) &&
 		(!p.InDoubt || float64(r.beyondDoubt) < leastStarters*float64(r.listed))
+}
+
+// relative returns a job's length over that of the ranking's.
+func (r *ranking) relative(job *estimate.Job) float64 {
+	if job.Queue != r.job.Queue {
+		return 1
+	}
+	return float64(r.timing.Likely(job)) / float64(max(r.timing.Likely(r.job), 1))
+}
+
+// endOf returns when the party would finish one more job, which is so many times as long as the ranking's.
+func (c *contender) endOf(relative float64) time.Duration {
+	if relative <= 1 {
+		return c.wait + estimate.Scale(c.run, relative)
+	}
+	return min(c.wait+estimate.Scale(c.run, relative), c.fastest.finish+estimate.Scale(c.fastest.run, relative-1))
 }

@@ -17,7 +17,7 @@ import (
 func (s *Scheduler) mostHaveHeirs(q *estimate.Queue, r *ranking) bool {
 	// A ranking lacks the workers that have yet to stage and to be admitted.
 	staging := s.IsYoung(q) && (s.Now-q.OpenedAt < estimate.Lead || q.Batch.Shared != nil && len(s.Receivers) > 0)
-	return float64(r.withHeirs) > surerShare*float64(r.total) || staging && float64(s.WithHeirs) > surerShare*float64(s.Weight)
+	return float64(r.withHeirs) > estimate.SurerShare*float64(r.total) || staging && s.MostHaveHeirs()
 }
 
 // costlyToLose reports whether a job is critical, or larger than most of its batch. For each hour of work, the trusted

@@ -70,15 +70,23 @@ func (s *Scheduler) chargeForReplay(job *estimate.Job) {
 	}
 }
 
+// takeHurried takes the job that would otherwise end last.
 func (s *Scheduler) takeHurried(w *estimate.Worker) *estimate.Job {
 	if w.Queued >= w.Slots {
 		return nil
 	}
-	job := s.take(&s.Hurried, w)
-	if job == nil || !s.GainsByReplay(job) {
-		return nil
+	var job *estimate.Job
+	var longest time.Duration
+	for i := range min(len(s.Hurried.Entries), estimate.MaxSearch) {
+		e := s.Hurried.ShuffleTo(s.Rand, i)
+		if left := s.GainOfReplay(e.Job, s.IsSpare(w)); left > longest && patience.HasOtherVoice(e.Job) && s.mayTake(w, e) {
+			job, longest = e.Job, left
+		}
 	}
-	s.NoteHurry(job)
+	if job != nil {
+		s.Hurried.Drop(job)
+		s.NoteHurry(job)
+	}
 	return job
 }
 

@@ -82,8 +82,6 @@ const (
 const (
 	// From this length on, a run is kept from owners that have shown nothing.
 	costlyRun = 5 * time.Minute
-	// Critical runs are kept for interchangeable owners if those have this share of the weight.
-	surerShare = 0.75
 	// An owner on probation starts one run for each this many of its slots, and this many more for each that has signed a section.
 	slotsPerFirstRun, runsPerSigned = 64, 8
 	// One whose runs all come to nothing rests this many times as long after each further try.
@@ -92,6 +90,8 @@ const (
 	workersToChooseFrom, delayPerWait = 4, 2
 	// A batch goes on to its later jobs until one such is waiting for each this many places.
 	placesPerPassedJob = 32
+	// A draw that bounds no odds is held among one party in this many, unless its job has had so many draws.
+	partiesPerQuickOne, quickDrawsPerJob = 8, 2
 )
 
 // Waiting.
