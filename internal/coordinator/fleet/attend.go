@@ -289,6 +289,7 @@ func (a *attendee) judge(ctx context.Context, answer nodeside.Answer) (*pb.Findi
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
 	outOfTime, _ := a.fleet.outOfTime.Load().([]uint32)
 	_, a.conversation.OutOfTime = slices.BinarySearch(outOfTime, a.worker)
+	a.conversation.Offers = a.fleet.latestOffers()
 	a.sharedRead(func(l *ledger.Ledger) {
 		if err = a.stillWelcome(l); err != nil {
 			return

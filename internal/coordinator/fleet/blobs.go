@@ -20,7 +20,7 @@ import (
 )
 
 // AuthorizeBlob lets a worker read only the inputs and programs of its own
-// attempts and tests, and write only the states and packs that it has been asked for.
+// attempts, offers and tests, and write only the states and packs that it has been asked for.
 func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
 	if err := f.ledger.CatchUp(ctx); err != nil {
 		return "", err
@@ -39,6 +39,9 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		}
 		for _, shared := range l.Stages(w) {
 			isInput = isInput || isInputOf(&pb.Task{Spec: shared}, d)
+		}
+		for _, offer := range f.latestOffers().For(l, w) {
+			isInput = isInput || isInputOf(&pb.Task{Spec: offer.Shared}, d)
 		}
 		for _, h := range w.Held {
 			isInput = isInput || isInputOf(h.Task(), d) || isHintFor(h, d)

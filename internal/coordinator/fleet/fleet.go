@@ -79,6 +79,7 @@ type Fleet struct {
 	outbox      *outbox
 	heartbeats  *heartbeats
 	outOfTime   atomic.Value // the leader's latest list
+	offers      atomic.Value // likewise
 	waves       nodeside.Waves
 	newBatch    notify.Notifier
 	cores       int

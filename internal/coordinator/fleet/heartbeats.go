@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -80,3 +81,11 @@ func (f *Fleet) RepeatHeartbeats() { f.attendees.each((*attendee).repeatHeartbea
 
 // SetOutOfTime takes the ids, in order, of the workers that have too little time left for any run. Each hears of it after its next report.
 func (f *Fleet) SetOutOfTime(ids []uint32) { f.outOfTime.Store(ids) }
+
+// SetOffers takes the jobs that workers may fetch for, in their order. Each hears of its own after its next report.
+func (f *Fleet) SetOffers(offers []*ledgerpb.Offer) { f.offers.Store(nodeside.Offers(offers)) }
+
+func (f *Fleet) latestOffers() nodeside.Offers {
+	offers, _ := f.offers.Load().(nodeside.Offers)
+	return offers
+}

@@ -54,6 +54,7 @@ type Leadership struct {
 	clones    clones
 	chronicle atomic.Pointer[pb.GetFleetResponse]
 	outOfTime atomic.Value // what [schedule.Scheduler.OutOfTime] last said
+	offers    atomic.Value // and [schedule.Scheduler.Offers]
 	shares    shares
 	slots     slotCounts
 	outages   outages
@@ -164,6 +165,7 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 			if began.Sub(outOfTimeAt) >= schedule.OutOfTimeInterval {
 				outOfTimeAt = began
 				l.outOfTime.Store(d.OutOfTime(r))
+				l.offers.Store(d.Offers())
 			}
 			if len(d.Untimed()) > 0 {
 				l.untimed.Notify()

@@ -37,6 +37,8 @@ type Workers interface {
 	Shed(count int)
 	// SetOutOfTime takes the ids, in order, of those that have too little time left for any run.
 	SetOutOfTime([]uint32)
+	// SetOffers takes the jobs that they may fetch for, in their order.
+	SetOffers([]*ledgerpb.Offer)
 	// Outage says what holds them up on the cluster's side, and in which batches.
 	Outage() (summary string, batches []uint32)
 	// Slots says what their slots are doing.
@@ -88,6 +90,7 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 			l.ledger.SetCommitGap(time.Duration(response.CommitGapMs) * time.Millisecond)
 		}
 		workers.SetOutOfTime(response.OutOfTime)
+		workers.SetOffers(response.Offers)
 		workers.Shed(balance.leaving(Surplus(workers.Size(), int(response.FairShare)), time.Now()))
 	}
 }
@@ -146,7 +149,9 @@ func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.Re
 	p.slots.note(req, time.Now())
 	p.warnOfClones(req.Heartbeats)
 	outOfTime, _ := p.outOfTime.Load().([]uint32)
+	offers, _ := p.offers.Load().(map[uint32][]*ledgerpb.Offer)
 	return &ledgerpb.RelayResponse{
+		Offers:      offers[req.Node],
 		OutOfTime:   outOfTime,
 		FairShare:   p.shares.note(req.Node, req.Workers, time.Now()),
 		CommitGapMs: uint32(p.ledger.CommitGap().Milliseconds()),

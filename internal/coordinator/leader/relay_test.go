@@ -41,6 +41,7 @@ func (*cutOffFollower) Slots() *pb.SlotCount                  { return nil }
 func (*cutOffFollower) Size() int                             { return 3 }
 func (*cutOffFollower) TakeHeartbeats() []*ledgerpb.Heartbeat { return nil }
 func (*cutOffFollower) RepeatHeartbeats()                     {}
+func (*cutOffFollower) SetOffers([]*ledgerpb.Offer)           {}
 func (*cutOffFollower) SetOutOfTime([]uint32)                 {}
 func (*cutOffFollower) Outage() (string, []uint32)            { return "", nil }
 func (f *cutOffFollower) Shed(count int)                      { f.shed.Add(int64(count)) }

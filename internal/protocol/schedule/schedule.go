@@ -41,7 +41,7 @@ const (
 	MaxSlots = estimate.MaxSlots
 	// DefaultSlots is the size that a budget assumes of an owner that has none declared.
 	DefaultSlots = estimate.DefaultSlots
-	// OutOfTimeInterval is how often [Scheduler.OutOfTime] is to be called.
+	// OutOfTimeInterval is how often [Scheduler.OutOfTime] and [Scheduler.Offers] are to be called.
 	OutOfTimeInterval = time.Second
 	// ForgottenJob is what a leader logs of each job that [Scheduler.Forgotten] returns.
 	ForgottenJob = "a job is open, but nothing runs for it and nothing is awaited; please report this bug"
@@ -149,6 +149,9 @@ func (s *Scheduler) Timed(job *view.Job, run time.Duration) { s.current().Timed(
 
 // OutOfTime returns the idle workers that have too little time left for every run that may still be wanted, in order.
 func (s *Scheduler) OutOfTime(store ledger.Reader) []uint32 { return s.reading(store).OutOfTime() }
+
+// Offers returns the jobs that workers should fetch for, by their node and in their order.
+func (s *Scheduler) Offers() map[uint32][]*ledgerpb.Offer { return s.parts.Offers() }
 
 // Forgotten returns the open jobs that nothing will move on. There should be none. It is cheap to call after every plan.
 func (s *Scheduler) Forgotten() []ledger.JobID { return s.parts.Forgotten() }

@@ -52,6 +52,7 @@ type nodeMemory struct {
 	waves   *nodeside.Waves
 	// The leader's latest list, and when that was made.
 	outOfTime   []uint32
+	offers      map[uint32][]*ledgerpb.Offer // by node
 	outOfTimeAt time.Duration
 	streams     []*stream // by worker, and nil for those that are elsewhere
 
@@ -227,7 +228,7 @@ func (n *node) relay() {
 			return
 		}
 		leader.scheduler.Hear(n.id, heartbeats)
-		n.outOfTime = leader.outOfTime
+		n.outOfTime, n.offers = leader.outOfTime, leader.offers
 	})
 }
 
@@ -257,7 +258,7 @@ func (n *node) plan() {
 	}
 	plan := n.scheduler.Plan(n.store(), n.now-n.plannedAt, n.clock().UnixMilli())
 	if n.plannedAt = n.now; n.now-n.outOfTimeAt >= schedule.OutOfTimeInterval {
-		n.outOfTime, n.outOfTimeAt = n.scheduler.OutOfTime(n.store()), n.now
+		n.outOfTime, n.offers, n.outOfTimeAt = n.scheduler.OutOfTime(n.store()), n.scheduler.Offers(), n.now
 	}
 	for _, id := range n.scheduler.Forgotten() {
 		n.fail(fmt.Errorf("%s: %s", schedule.ForgottenJob, ledgertest.Describe(n.ledger.Job(id))))

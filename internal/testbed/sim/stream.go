@@ -127,7 +127,7 @@ func (s *stream) order() {
 		s.dismiss()
 		return
 	}
-	s.conversation.OutOfTime = slices.Contains(n.outOfTime, s.id)
+	s.conversation.OutOfTime, s.conversation.Offers = slices.Contains(n.outOfTime, s.id), n.offers[n.id]
 	orders, next := s.conversation.Orders(n.ledger, n.tests, n.clock())
 	if orders != nil {
 		s.carry(&w.process, func() {

@@ -117,7 +117,9 @@ type RelayResponse struct {
 	// The least time between two of the leader's commits, for now.
 	CommitGapMs uint32 `protobuf:"varint,2,opt,name=commit_gap_ms,json=commitGapMs,proto3" json:"commit_gap_ms,omitempty"`
 	// The idle workers whose time limits are too short for every run that is left, in order.
-	OutOfTime     []uint32 `protobuf:"varint,3,rep,packed,name=out_of_time,json=outOfTime,proto3" json:"out_of_time,omitempty"`
+	OutOfTime []uint32 `protobuf:"varint,3,rep,packed,name=out_of_time,json=outOfTime,proto3" json:"out_of_time,omitempty"`
+	// For the workers of the node that asks, in their order.
+	Offers        []*Offer `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,74 @@ func (x *RelayResponse) GetOutOfTime() []uint32 {
 	return nil
 }
 
+func (x *RelayResponse) GetOffers() []*Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+// An Offer names an open job whose inputs a worker may fetch. It is not logged, and makes nobody a member.
+type Offer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Batch         uint32                 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Offer) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Offer) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Offer) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Heartbeat is a sign of life from a worker, or word that it has gone.
 type Heartbeat struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +269,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +281,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +294,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heartbeat) GetWorker() uint32 {
@@ -299,7 +369,7 @@ type Uplink struct {
 
 func (x *Uplink) Reset() {
 	*x = Uplink{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +381,7 @@ func (x *Uplink) String() string {
 func (*Uplink) ProtoMessage() {}
 
 func (x *Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +394,7 @@ func (x *Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uplink.ProtoReflect.Descriptor instead.
 func (*Uplink) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Uplink) GetBytesPerSecond() uint64 {
@@ -363,7 +433,7 @@ type ListPresentRequest struct {
 
 func (x *ListPresentRequest) Reset() {
 	*x = ListPresentRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +445,7 @@ func (x *ListPresentRequest) String() string {
 func (*ListPresentRequest) ProtoMessage() {}
 
 func (x *ListPresentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +458,7 @@ func (x *ListPresentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPresentRequest.ProtoReflect.Descriptor instead.
 func (*ListPresentRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{5}
 }
 
 type ListPresentResponse struct {
@@ -401,7 +471,7 @@ type ListPresentResponse struct {
 
 func (x *ListPresentResponse) Reset() {
 	*x = ListPresentResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +483,7 @@ func (x *ListPresentResponse) String() string {
 func (*ListPresentResponse) ProtoMessage() {}
 
 func (x *ListPresentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +496,7 @@ func (x *ListPresentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPresentResponse.ProtoReflect.Descriptor instead.
 func (*ListPresentResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListPresentResponse) GetSlots() map[uint32]uint32 {
@@ -445,7 +515,7 @@ type ListRunningRequest struct {
 
 func (x *ListRunningRequest) Reset() {
 	*x = ListRunningRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +527,7 @@ func (x *ListRunningRequest) String() string {
 func (*ListRunningRequest) ProtoMessage() {}
 
 func (x *ListRunningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +540,7 @@ func (x *ListRunningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunningRequest.ProtoReflect.Descriptor instead.
 func (*ListRunningRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRunningRequest) GetAttempts() []uint64 {
@@ -493,7 +563,7 @@ type ListRunningResponse struct {
 
 func (x *ListRunningResponse) Reset() {
 	*x = ListRunningResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +575,7 @@ func (x *ListRunningResponse) String() string {
 func (*ListRunningResponse) ProtoMessage() {}
 
 func (x *ListRunningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +588,7 @@ func (x *ListRunningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunningResponse.ProtoReflect.Descriptor instead.
 func (*ListRunningResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRunningResponse) GetRunning() map[uint64]*v1.Running {
@@ -552,7 +622,7 @@ type PeekRequest struct {
 
 func (x *PeekRequest) Reset() {
 	*x = PeekRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +634,7 @@ func (x *PeekRequest) String() string {
 func (*PeekRequest) ProtoMessage() {}
 
 func (x *PeekRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +647,7 @@ func (x *PeekRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeekRequest.ProtoReflect.Descriptor instead.
 func (*PeekRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeekRequest) GetWorker() uint32 {
@@ -604,7 +674,7 @@ type PeekResponse struct {
 
 func (x *PeekResponse) Reset() {
 	*x = PeekResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +686,7 @@ func (x *PeekResponse) String() string {
 func (*PeekResponse) ProtoMessage() {}
 
 func (x *PeekResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +699,7 @@ func (x *PeekResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeekResponse.ProtoReflect.Descriptor instead.
 func (*PeekResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeekResponse) GetPrinted() *v1.Printed {
@@ -654,12 +724,17 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x0fheld_up_batches\x18\x05 \x03(\rR\rheldUpBatches\x12-\n" +
 	"\x05slots\x18\xac\a \x01(\v2\x16.twinstep.v1.SlotCountR\x05slotsB\n" +
 	"\n" +
-	"\b_workers\"r\n" +
+	"\b_workers\"\xa2\x01\n" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
 	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
 	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\x12\x1e\n" +
-	"\vout_of_time\x18\x03 \x03(\rR\toutOfTime\"\xa2\x02\n" +
+	"\vout_of_time\x18\x03 \x03(\rR\toutOfTime\x12.\n" +
+	"\x06offers\x18\x04 \x03(\v2\x16.twinstep.ledger.OfferR\x06offers\"K\n" +
+	"\x05Offer\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\xa2\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
@@ -724,62 +799,64 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
-	(*Heartbeat)(nil),            // 2: twinstep.ledger.Heartbeat
-	(*Uplink)(nil),               // 3: twinstep.ledger.Uplink
-	(*ListPresentRequest)(nil),   // 4: twinstep.ledger.ListPresentRequest
-	(*ListPresentResponse)(nil),  // 5: twinstep.ledger.ListPresentResponse
-	(*ListRunningRequest)(nil),   // 6: twinstep.ledger.ListRunningRequest
-	(*ListRunningResponse)(nil),  // 7: twinstep.ledger.ListRunningResponse
-	(*PeekRequest)(nil),          // 8: twinstep.ledger.PeekRequest
-	(*PeekResponse)(nil),         // 9: twinstep.ledger.PeekResponse
-	nil,                          // 10: twinstep.ledger.ListPresentResponse.SlotsEntry
-	nil,                          // 11: twinstep.ledger.ListRunningResponse.RunningEntry
-	nil,                          // 12: twinstep.ledger.ListRunningResponse.NodesEntry
-	nil,                          // 13: twinstep.ledger.ListRunningResponse.OfflineEntry
-	(*v1.SlotCount)(nil),         // 14: twinstep.v1.SlotCount
-	(*v1.Capacity)(nil),          // 15: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 16: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 17: twinstep.v1.Printed
-	(*v1.Running)(nil),           // 18: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 19: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 20: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 21: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 22: twinstep.v1.ListWaitsResponse
+	(*Offer)(nil),                // 2: twinstep.ledger.Offer
+	(*Heartbeat)(nil),            // 3: twinstep.ledger.Heartbeat
+	(*Uplink)(nil),               // 4: twinstep.ledger.Uplink
+	(*ListPresentRequest)(nil),   // 5: twinstep.ledger.ListPresentRequest
+	(*ListPresentResponse)(nil),  // 6: twinstep.ledger.ListPresentResponse
+	(*ListRunningRequest)(nil),   // 7: twinstep.ledger.ListRunningRequest
+	(*ListRunningResponse)(nil),  // 8: twinstep.ledger.ListRunningResponse
+	(*PeekRequest)(nil),          // 9: twinstep.ledger.PeekRequest
+	(*PeekResponse)(nil),         // 10: twinstep.ledger.PeekResponse
+	nil,                          // 11: twinstep.ledger.ListPresentResponse.SlotsEntry
+	nil,                          // 12: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 13: twinstep.ledger.ListRunningResponse.NodesEntry
+	nil,                          // 14: twinstep.ledger.ListRunningResponse.OfflineEntry
+	(*v1.SlotCount)(nil),         // 15: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 16: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 17: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 18: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 19: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 20: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 21: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 22: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 23: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
-	2,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	14, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
-	15, // 2: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	16, // 3: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
-	3,  // 4: twinstep.ledger.Heartbeat.uplink:type_name -> twinstep.ledger.Uplink
-	10, // 5: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	11, // 6: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
-	12, // 7: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	13, // 8: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
-	17, // 9: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	18, // 10: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	18, // 11: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
-	0,  // 12: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	4,  // 13: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	19, // 14: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	20, // 15: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	6,  // 16: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	8,  // 17: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	1,  // 18: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	5,  // 19: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	21, // 20: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	22, // 21: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	7,  // 22: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	9,  // 23: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
+	15, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	2,  // 2: twinstep.ledger.RelayResponse.offers:type_name -> twinstep.ledger.Offer
+	16, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	17, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	4,  // 5: twinstep.ledger.Heartbeat.uplink:type_name -> twinstep.ledger.Uplink
+	11, // 6: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
+	12, // 7: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	13, // 8: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	14, // 9: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
+	18, // 10: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	19, // 11: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	19, // 12: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
+	0,  // 13: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	5,  // 14: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	20, // 15: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	21, // 16: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	7,  // 17: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	9,  // 18: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 19: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	6,  // 20: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	22, // 21: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	23, // 22: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	8,  // 23: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	10, // 24: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -794,7 +871,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,8 @@ type Conversation struct {
 	Current bool
 	// OutOfTime is the leader's word that the worker has too little time left for any run. The caller keeps that up to date too.
 	OutOfTime bool
+	// Offers are the leader's latest too.
+	Offers Offers
 	// Waves is set by the caller, to the same for all of a node's conversations.
 	Waves *Waves
 	// Certificate is the worker's. The caller sets it.

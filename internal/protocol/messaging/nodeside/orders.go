@@ -53,6 +53,8 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 		}
 	}
 
+	orders.Stagings = append(orders.Stagings, d.Offers.For(l, w)...)
+
 	pressing := d.pressing(l, orders)
 	maps.DeleteFunc(d.inHand, func(it item, _ bool) bool {
 		_, ok := d.wanted(l, it)
@@ -132,6 +134,7 @@ func (d *Conversation) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
 		hasNew(orders.Asks, d.sent.Asks, func(a *pb.Ask) item { return item{a.Attempt, a.Serial} }) ||
 		!slices.EqualFunc(orders.NeedNotSend, d.sent.NeedNotSend, func(a, b *pb.KeptBlob) bool { return proto.Equal(a, b) }) && len(orders.Asks) > 0 ||
 		hasNew(orders.Stagings, d.sent.Stagings, stagingItem) ||
+		hasNew(orders.Stagings, d.sent.Stagings, offerItem) ||
 		hasNew(orders.Probes, d.sent.Probes, func(p *pb.Probe) item { return item{attempt: p.Id} }) ||
 		slices.ContainsFunc(d.sent.Run, func(id uint64) bool {
 			_, live := l.Attempt(id)

@@ -21,7 +21,7 @@ type Stage struct {
 
 func (Stage) action() {}
 
-// A stage is what one batch's jobs share, which the worker fetches before it is given any of them.
+// A stage is what one batch's jobs share, which the worker fetches before it is given any of them, or the inputs of one job that it is offered.
 type stage struct {
 	order  *pb.Staging
 	work   ID
@@ -48,7 +48,7 @@ func (a *Planner) Staged(id ID, done bool) {
 	a.end(id)
 	if s := find(a.stages, func(s *stage) bool { return s.work == id }); s != nil {
 		s.work, s.looked, s.done = None, true, done
-		a.link.changed = a.link.changed || done
+		a.link.changed = a.link.changed || done && !s.order.Offer
 	}
 }
 
@@ -125,7 +125,9 @@ func (a *Planner) planStages() {
 func (a *Planner) reportStages(c *pb.Capacity) {
 	c.ReceivedBytes, c.SentBytes = a.traffic.received, a.traffic.sent
 	for _, s := range a.stages {
-		if s.done {
+		if s.order.Offer {
+			continue
+		} else if s.done {
 			c.Staged = append(c.Staged, s.order.Id)
 		} else if s.work != None && !s.order.Wait {
 			c.Staging = append(c.Staging, s.order.Id)
@@ -135,5 +137,5 @@ func (a *Planner) reportStages(c *pb.Capacity) {
 
 // awaitsStaging reports whether the worker is staging, or has room to and waits for its turn.
 func (a *Planner) awaitsStaging() bool {
-	return a.link.up && slices.ContainsFunc(a.stages, func(s *stage) bool { return s.work != None || s.looked && !s.done })
+	return a.link.up && slices.ContainsFunc(a.stages, func(s *stage) bool { return !s.order.Offer && (s.work != None || s.looked && !s.done) })
 }

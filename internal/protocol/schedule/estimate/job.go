@@ -81,6 +81,7 @@ type Attempt struct {
 	view.Attempt
 
 	StartedAt      time.Duration
+	HadOffer       bool          // a job has been offered for its slot
 	ReprievedUntil time.Duration // it is late, and has said that it ends by then
 	Absent         bool          // its worker has been away for longer than it takes to dial again
 	restarts       int           // how often its step has gone down

@@ -46,9 +46,10 @@ type Queue struct {
 
 	Untried   Lane // jobs that may go to any party, since no root of theirs needs checking
 	Undrawn   Lane
-	AllBusyAt time.Duration    // when a deal was last put off with no slot idle
-	Owed      map[string]*Owed // by party
-	Filed     int              // debts, in all
+	AllBusyAt time.Duration      // when a deal was last put off with no slot idle
+	Owed      map[string]*Owed   // by party
+	Offers    map[uint32]*Worker // by the job's index
+	Filed     int                // debts, in all
 
 	// See placement/line.go.
 	InFront, InUndrawn bool
@@ -79,7 +80,7 @@ type Debt struct {
 }
 
 func (s *State) NewQueue(b view.Batch) *Queue {
-	return &Queue{Batch: &b, OpenedAt: s.Now, GrantedAt: s.Now, Run: Lead, Open: map[uint32]*Job{}, Owed: map[string]*Owed{}}
+	return &Queue{Batch: &b, OpenedAt: s.Now, GrantedAt: s.Now, Run: Lead, Open: map[uint32]*Job{}, Owed: map[string]*Owed{}, Offers: map[uint32]*Worker{}}
 }
 
 // Unfile is for a draw that is no longer among its party's debts, or no longer counts there.

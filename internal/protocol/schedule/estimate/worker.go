@@ -74,6 +74,7 @@ type Worker struct {
 	RestsUntil  time.Duration // see [placement.Scheduler.rests]
 	Reservation *Reservation  // or nil
 	Legacies    Legacies
+	Offers      []*Job // see placement/offers.go
 }
 
 func (s *State) MarkStale(w *Worker) {

@@ -31,6 +31,7 @@ func (s *Scheduler) feed(queues []*estimate.Queue) {
 			n = s.turn(queues, n, due)
 		}
 	}
+	s.makeOffers(queues)
 	for _, q := range slices.Concat(queues, s.Line.Left) {
 		q.Offered = q.MayStart()
 		q.Starting = 0 // the ledger counts them from here on
@@ -158,7 +159,19 @@ func (s *Scheduler) peersOf(w *estimate.Worker) peers {
 
 // grantFrom plans one of a batch's runs for w, and reports whether it did. Checks come
 // before new jobs, so that results are confirmed early, except among the batch's last jobs.
+// Those that are offered to other workers come last.
 func (s *Scheduler) grantFrom(q *estimate.Queue, w *estimate.Worker) bool {
+	if len(q.Offers) > 0 {
+		s.sparesOffers = true
+		granted := s.grantOffered(q, w) || s.grantNext(q, w)
+		if s.sparesOffers = false; granted || w.Queued >= w.Slots {
+			return granted
+		}
+	}
+	return s.grantNext(q, w)
+}
+
+func (s *Scheduler) grantNext(q *estimate.Queue, w *estimate.Worker) bool {
 	if o := q.Owed[w.PartyName]; s.startsFirst(q) && !(o != nil && len(o.Debts) > 0 && s.IsBehind(o.Debts[0].Job)) {
 		return s.grantFirst(q, w) || s.grantOwed(q, w, false)
 	}
@@ -248,7 +261,7 @@ func (s *Scheduler) grantOwed(q *estimate.Queue, w *estimate.Worker, urgent bool
 	// Long runs go longest first, each to a machine that is quick enough for it. The night then ends on the short ones.
 	chooses := q.Outlook.End > 0 && !s.pressing(o)
 	for j, d := range o.Debts[:min(len(o.Debts), estimate.MaxSearch)] {
-		if !d.Owed || d.Job.RecentAttempts >= view.MaxAttempts || i >= 0 && s.UsualRun(d.Job) <= s.UsualRun(o.Debts[i].Job) || !s.Fits(w, d.Job) ||
+		if !d.Owed || s.leavesOffered(d.Job, w) || d.Job.RecentAttempts >= view.MaxAttempts || i >= 0 && s.UsualRun(d.Job) <= s.UsualRun(o.Debts[i].Job) || !s.Fits(w, d.Job) ||
 			s.poorPlace(w, d.Job, s.Now-s.At(d.SinceMs), len(s.Party(d.Party).Workers)) {
 			continue
 		}
@@ -262,11 +275,15 @@ func (s *Scheduler) grantOwed(q *estimate.Queue, w *estimate.Worker, urgent bool
 	if i < 0 {
 		return false
 	}
-	d := o.Debts[i]
+	s.grantDebt(o, i, w, urgent)
+	return true
+}
+
+func (s *Scheduler) grantDebt(o *estimate.Owed, i int, w *estimate.Worker, urgent bool) {
+	q, d := o.Queue, o.Debts[i]
 	o.Debts[i], o.Debts = o.Debts[0], o.Debts[1:]
 	q.Unfile(d.Drawn)
 	s.grant(q, d.Job, w, urgent || q.Urgent || len(d.Job.Draws) > 1, s.TimeUntil(d))
-	return true
 }
 
 // start returns the batch's next job, if w can run it. One that w could not run even after its present runs is
@@ -289,11 +306,18 @@ func (s *Scheduler) start(q *estimate.Queue, w *estimate.Worker) *estimate.Job {
 	if poor && q.Passed > s.Places(q)/placesPerPassedJob || !poor && (fits && !s.mayBegin(q, job, w) || !fits && !uncheckable && w.Queued > 0 && s.CanStart(w, job)) {
 		return nil
 	}
-	if q.Starting++; !fits || poor {
-		s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
+	if !fits || poor {
+		s.startForOthers(q, job)
 		return nil
 	}
+	q.Starting++
 	return job
+}
+
+// startForOthers opens a batch's next job, and grants it to nobody yet.
+func (s *Scheduler) startForOthers(q *estimate.Queue, job *estimate.Job) {
+	q.Starting++
+	s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
 }
 
 // lookAhead is for a batch that stands still, and has started many jobs that nobody has taken. It looks

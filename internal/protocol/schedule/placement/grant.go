@@ -51,7 +51,7 @@ func (s *Scheduler) take(p *estimate.Lane, w *estimate.Worker) *estimate.Job {
 }
 
 func (s *Scheduler) mayTake(w *estimate.Worker, e estimate.Waiting) bool {
-	return !s.passesUp(w, e) && !e.Job.Bars(&w.Party.Party) && s.Fits(w, e.Job) && !s.poorPlace(w, e.Job, s.Now-e.Since, len(s.Active)) && s.mayBegin(e.Job.Queue, e.Job, w)
+	return !s.passesUp(w, e) && !s.leavesOffered(e.Job, w) && !e.Job.Bars(&w.Party.Party) && s.Fits(w, e.Job) && !s.poorPlace(w, e.Job, s.Now-e.Since, len(s.Active)) && s.mayBegin(e.Job.Queue, e.Job, w)
 }
 
 // passesUp reports whether w leaves a job that it has had to others. Any worker does so for a while, and a trusted
@@ -104,6 +104,7 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 		grant.AllowedMs = min(s.Allowed(q, job, finish), max(atMost, s.UsualAllowance(job, finish))).Milliseconds()
 	}
 	s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: grant}})
+	delete(q.Offers, job.Index)
 	if job.Open {
 		s.Refile(job)
 	}

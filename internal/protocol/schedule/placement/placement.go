@@ -34,6 +34,11 @@ type Scheduler struct {
 	kin, earlierKin map[likeness]*kin
 	kinOfTiming     map[*estimate.Timing]*kin
 
+	// See offers.go.
+	offerees     []*estimate.Worker
+	offeredAt    time.Duration
+	sparesOffers bool // within one search for a grant
+
 	// See room.go.
 	Reserved   []*estimate.Worker
 	reservedAt time.Duration

@@ -66,6 +66,12 @@ const (
 	leastStarters = 0.4
 )
 
+// Offers.
+const (
+	// A job is offered when the run before it has this part left, and the time for so many fetches on a usual link, and for the offer to arrive.
+	runPerOffer, fetchesAhead, offerDelay = 4, 2, 5 * time.Second
+)
+
 // Budgets. A slot is one that the operator declared.
 const (
 	// An owner starts no new job while it has this many unconfirmed attempts for each slot.
