@@ -122,7 +122,7 @@ func (s *Scheduler) grantOffered(q *estimate.Queue, w *estimate.Worker) bool {
 		if offered.Queue != q || job == nil || q.Offers[job.Index] != w {
 			continue
 		}
-		if q.Untried.Has(job) && s.mayTake(w, q.Untried.Entries[job.Places[estimate.ForRun].At]) {
+		if q.Untried.Has(job) && !s.Unwanted(q, w) && !s.awaitsStaging(q, w) && s.mayTake(w, q.Untried.Entries[job.Places[estimate.ForRun].At]) {
 			q.Untried.Drop(job)
 			s.grant(q, job, w, q.Urgent, estimate.Longest)
 			return true
