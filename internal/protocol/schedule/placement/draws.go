@@ -2,7 +2,6 @@ package placement
 
 import (
 	"slices"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
 	"github.com/twinstep/twinstep/internal/protocol/schedule/patience"
@@ -46,34 +45,7 @@ func (s *Scheduler) requestDraws(k *kin) {
 	}
 	q := k.queues[0]
 	q.Urgent, k.drawAt = s.IsUrgent(q), s.Now+max(s.rankInterval(), estimate.Negligible(q.Run)/2, s.unhurried/2)
-	job := q.Undrawn.Pick(s.Rand, func(estimate.Waiting) bool { return true })
-	lazy := q.Outlook.End > 0 && s.startsFirst(q) && !s.mayDeal(q)
-	if lazy {
-		for _, e := range q.Undrawn.Entries {
-			if s.UsualRun(e.Job)*time.Duration(len(e.Job.Attempts)) > s.UsualRun(job)*time.Duration(len(job.Attempts)) {
-				job = e.Job
-			}
-		}
-	}
-	r := s.rank(q, job)
-	if lazy && len(job.Attempts) == 1 && job.Roots == 1 && !s.Critical(job, 1.5) {
-		w, hungry := 0, 0
-		for _, c := range r.parties {
-			if c.wait <= estimate.Lead/2 && !q.MayStart() {
-				hungry++
-			}
-			if w += int(c.Weight); 2*w >= s.Weight {
-				break
-			}
-		}
-		if hungry == 0 && q.GrantedAt+q.Run/4 > s.Now {
-			for i := range q.Undrawn.Entries {
-				q.Undrawn.Entries[i].Since = s.Now
-			}
-			k.drawAt = s.Now + s.sweepInterval()
-			return
-		}
-	}
+	r := s.rank(q, q.Undrawn.Pick(s.Rand, func(estimate.Waiting) bool { return true }))
 	c := &drawing{r: r}
 	// The ledger ranks a party last once it has failed this job, even a large party that has lost only one machine.
 	// Parties that fail every job are worse than that, so a second draw leaves them out if it can.
@@ -92,12 +64,6 @@ func (s *Scheduler) requestDraws(k *kin) {
 		s.rules = rules
 		for _, q := range k.queues {
 			c.short.counted = false
-			if lazy {
-				s.requestDrawFor(c, q, q.Undrawn.Entries[job.Places[estimate.ForRun].At])
-				if c.jobs() > 0 {
-					break
-				}
-			}
 			for i := 0; i < len(q.Undrawn.Entries) && tries > 0 && c.jobs() < min(most, patience.MaxCommands); i, tries = i+1, tries-1 {
 				s.Looks++
 				if e := q.Undrawn.ShuffleTo(s.Rand, i); r.holdsFor(e.Job) && !slices.Contains(dealt, e.Job) {
