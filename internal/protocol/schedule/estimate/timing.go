@@ -46,7 +46,7 @@ type Timing struct {
 	// For executables: see pace.go and lessons.go.
 	usualStep          float64
 	stepMiss, workMiss float64
-	lessons            lessons
+	miss               [2]float64 // of first runs, and of later ones
 
 	votes, stepVotes []vote // within one sweep
 }

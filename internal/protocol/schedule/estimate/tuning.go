@@ -118,10 +118,8 @@ const (
 	paceMemory = 0.75
 	// An executable's pace shows after this many steps.
 	stepsForPace = 8
-	// No worker's word makes a job more than this many times as short as its estimate, or teaches that jobs are so much longer.
+	// No worker's word makes a job more than this many times as short as its estimate.
 	farFromGuess = 4
-	// Declared lengths are corrected once so many jobs have had a run. Differences among them count from this variance on, over their mean's square.
-	leastLessons, leastSpread = 3, 0.05
 	// A run is taken to miss its estimate by this share at first. Each one that ends changes that by this factor.
 	firstMiss, missStep = 0.25, 1.25
 )

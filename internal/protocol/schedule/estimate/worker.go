@@ -280,7 +280,7 @@ func (s *State) slotTime(w *Worker, a *Attempt) time.Duration {
 	if !a.Started && !s.HasStaged(w, a.Job.Queue) {
 		return 0
 	}
-	if w.EndsUnforeseen(a.Timing, a.Job) {
+	if a.Timing.EndsUnforeseen(a.Job) {
 		return Lead
 	}
 	return a.Left

@@ -110,7 +110,7 @@ func (s *Supervisor) wantsMoreAt(w *estimate.Worker) time.Duration {
 	}
 	at := estimate.Never
 	for _, a := range w.Queue {
-		if spare >= 0 && a.Started && !w.EndsUnforeseen(a.Timing, a.Job) {
+		if spare >= 0 && a.Started && !a.Timing.EndsUnforeseen(a.Job) {
 			at = min(at, s.Now+max(max(a.Left-estimate.Lead, 0)+spare/slots, estimate.BriefRun/2))
 		}
 	}

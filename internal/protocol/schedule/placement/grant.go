@@ -119,7 +119,7 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 		s.rush(q.Run) // a slot is idle until this is logged
 	}
 	run := w.RunOn(t, job)
-	if w.EndsUnforeseen(t, job) {
+	if t.EndsUnforeseen(job) {
 		run = estimate.Lead
 	}
 	s.Count(w, job, w.Load(t, job), run, urgent, false)
