@@ -35,8 +35,8 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 		{want: "every worker that is online is draining or kept from work", fleet: []online{{"ada", &pb.Capacity{Draining: true}}}},
 		{want: "no worker may run a build of its program, which is for plan9/arm", fleet: pair, bundle: &pb.Bundle{Platforms: []string{"plan9/arm"}}},
 		{want: "no worker with room for it has passed the admission test for its program", fleet: pair, program: "other"},
-		{want: "no worker has room for a job that needs 4.0 kB of memory and 6.6 kB of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}},
-		{want: "no worker has room for a job that needs 4.0 kB of memory and 6.6 kB of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}, program: "other"},
+		{want: "no worker has room for a job that needs 4.0 kB of memory and 6.7 kB of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}},
+		{want: "no worker has room for a job that needs 4.0 kB of memory and 6.7 kB of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}, program: "other"},
 		{want: "it is behind rival, which has a higher priority", fleet: pair, rival: &pb.BatchOptions{Priority: 1}},
 		{want: "3 jobs are waiting for a trusted replay", fleet: pair, options: &pb.BatchOptions{TrustedShare: 1}, run: true},
 	} {
