@@ -26,8 +26,8 @@ The second halves the copies of each byte. But the test cannot see those that ar
 
 ## Test
 
-`TestOnFarInputsATestIsTheFirstTimingAndOtherTrialsWaitTheirTurn` has the timings. No test in the gate has the rule of one test.
+`TestOnFarInputsATestIsTheFirstTimingAndOtherTrialsWaitTheirTurn` and `TestOneTestThatTakesAStepWillDoForAFarInput`. The test that found it is not in the gate, since it takes minutes.
 
 ## Cost
 
-A small batch's deadlines rest on one timing of an executable's step, where they had three after some minutes.
+A small batch's deadlines rest on one timing of an executable's step, where they had three after some minutes. Its one admission test is never replaced.

@@ -90,7 +90,7 @@ func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 			if job == nil && s.setting == nil && len(s.tests) == 0 {
 				delete(stocks, digest)
 			}
-			if job == nil || !s.wants(job.spec) || !s.lacks(job.spec) && b.hasFarInput(job.spec) && (!stepless(s.tests[0]) || !b.far.isRested(job.spec)) {
+			if job == nil || !s.wants(job.spec) || b.hasFarInput(job.spec) && !s.wantsFar(job.spec, b.far.isRested(job.spec)) {
 				continue
 			}
 			ctx, cancel := context.WithCancel(ctx)
@@ -171,6 +171,11 @@ func (s *stock) wants(spec *pb.Spec) bool {
 	}
 	dear := memoryBytes(spec) > maxMediumBytes // and so one will do
 	return s.lacks(spec) || !dear && (len(s.tests) < testsPerProgram || time.Now().After(s.refreshAt))
+}
+
+// wantsFar is the further condition for a job whose input is far (far.go). One test will do, if it takes a step.
+func (s *stock) wantsFar(spec *pb.Spec, isRested bool) bool {
+	return s.lacks(spec) || stepless(s.tests[0]) && isRested
 }
 
 func stepless(t nodeside.Test) bool { return t.Probe.Spec.Steps == 0 }

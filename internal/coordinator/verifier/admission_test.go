@@ -58,3 +58,13 @@ func TestAJobWithSmallerInputsGetsATestOfItsOwn(t *testing.T) {
 		t.Error("want a second test of a large program only for workers that have no room for the first")
 	}
 }
+
+func TestOneTestThatTakesAStepWillDoForAFarInput(t *testing.T) {
+	job := &pb.Spec{Steps: 100, StateBytes: 40, Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 20}}
+	with := func(steps uint64) *stock {
+		return &stock{tests: []nodeside.Test{{Probe: &pb.Probe{Spec: trace.Beginning(job, steps)}, Job: job}}}
+	}
+	if !new(stock).wantsFar(job, false) || with(2).wantsFar(job, true) || with(0).wantsFar(job, false) || !with(0).wantsFar(job, true) {
+		t.Error("want the first test at once, and another only after a rest, in the place of one with no steps")
+	}
+}
