@@ -25,6 +25,23 @@ hashes it again for the pack's index, hashes each file for the listing, and hash
 the blob's own SHA-256. To name the blob by its tree would save a pass, but [a bucket could not check an upload](who-checks-an-upload.md), and nodes would read 20 TB a night.
 The three hashes see the same aligned blocks, so one routine in assembly could interleave them. We did not write one: no library has it, and a fault in it would convict honest workers.
 
+## The measurements
+
+`measure/transfers outputs legs processor`, by turns, with all processes on three cores of a VM whose load was 40 to 100. The bytes are exact, and the times are rough.
+Each worker's time includes the model's own, about 3 s for a GB.
+
+| | target | 7e138947 | 6b67c14b |
+| --- | --- | --- | --- |
+| `outputs`: the times that a worker, and the lab, write 1 GB | 1.2 | 2.0 | **1.0** |
+| the worker that delivers, s for a GB | | 22.3, 22.1, 23.0 | **12.8, 11.5, 12.1** |
+| the other worker | | 12.7, 11.9, 12.5 | **10.6, 8.5, 9.9** |
+| the nodes, with their timing of the batch | 8 | 20.3, 21.9, 22.8 | **20.3, 17.5, 19.7: missed** |
+| `processor`: the nodes, with 50 outputs of 20 MB | 8 | 20.5, 20.5 | **22.3, 21.4: missed, and no better** |
+| `legs`: MB that two workers receive, over four boundaries of 256 MiB | 64 | 2,190 | **6** |
+
+The nodes' gain is smaller than the noise. So we also profiled both builds at the same time, on the same cores, with six outputs of 100 MiB. The nodes took 25.8 and 22.6 s for a GB.
+Of that, SHA-256 fell from 2.9 to 2.1. In the new build, sockets took 4.7, encryption 2.1, files 3.0, and Go's scheduler 2.7.
+
 ## The worker
 
 | option | |
