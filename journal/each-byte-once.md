@@ -28,7 +28,7 @@ The three hashes see the same aligned blocks, so one routine in assembly could i
 ## The measurements
 
 `measure/transfers outputs legs processor`, by turns, with all processes on three cores of a VM whose load was 40 to 100. The bytes are exact, and the times are rough.
-Each worker's time includes the model's own, about 3 s for a GB.
+Each worker's time includes the model's own, for which the study found 2 to 3 s.
 
 | | target | 7e138947 | 6b67c14b |
 | --- | --- | --- | --- |
