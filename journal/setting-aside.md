@@ -58,7 +58,7 @@ A worker reports one more figure for each run: the time that it has lost, until 
 | --- | --- |
 | Believe it | A staller could hold a job for ever. |
 | Believe it while an older run on that worker is in time | Not built. A staller with 64 slots would hold a job for 64 runs' time. |
-| **Believe it while the worker owes an answer that takes steps, and otherwise for one run's time** | The leader knows of the answer, which has its own timeout. Half of the limit for each run makes one run's time enough. |
+| **Believe it while the worker owes an answer that takes steps, and otherwise for one run's time** | The leader knows of the answer, which has its own timeout. Half of the limit for each run makes one run's time enough, among runs of like length. |
 
 In the simulator a staller is late after 22 minutes of a run of 10, and after 35 if it says that it is set aside.
 
@@ -66,11 +66,12 @@ In the simulator a staller is late after 22 minutes of a run of 10, and after 35
 
 `cmd/twinstep/aside_linux_test.go` has runs that all double at once, with a kill, and with a disk of 32 MB, and a dispute on a machine that holds one run. It follows the jails' memory files every 20 ms.
 One longer night had nine runs of 400 MiB that all doubled, on a worker with room for five, with three kills and a liar. A run was set aside six times, six disputes named the liar's step, and all nine jobs were accepted.
+With a lease that had to be asked for at every growth, 12,000 times in all, the tests of scripts and of ranks passed unchanged.
 
 ## An independent attempt to break it
 
 It ran 61 random programs, with maps, `mremap`, `brk`, deep stacks, threads, forks and `exec`, plain and in the checking translation. The host never held more than had been asked for, but for 2.4 MB of code, which is reserved apart.
-A staller that said it was set aside made a simulated night no longer. It did not try ranks that wait for a lease. It found two things:
+A staller that said it was set aside made a simulated night no longer. It found two things:
 
 - A run of 25 s was set aside for one of five minutes, and the leader excuses only the short one's time. Hence the rule on age. That helps a small batch which arrives in a long night, but not two runs that began together, since a worker is not told their lengths.
 - A job that forks and frees can count with more than its limit: 394 MiB for a limit of 256, of which the host held 210. That is safe, but it sets more aside than it needs to, and the banker's rule then promises nothing.
@@ -80,10 +81,14 @@ A staller that said it was set aside made a simulated night no longer. It did no
 The simulator's workers now hold the states of their runs and answers, and a night fails if they pass `--memory`. `large-in-8GB` is the large night with 8 GB for each slot. Each job has the limit of a trial of its own size,
 and one in 20 grows by up to two fifths on the way. "Before" is the same code with the old sums.
 
-| `-shrink 100`, seed 1 | ratio | idle |
-| --- | --- | --- |
-| before | 1.62 | 34% |
-| after | **1.35** | 21% |
+| `-shrink 100`, seed 1 | ratio | idle | trusted work |
+| --- | --- | --- | --- |
+| before | 1.623 | 34% | 0.6% |
+| after | **1.346** | 21% | 1.7% |
+| after, on 08a8c497, where disputes cost more | 1.347 | 21% | 1.7% |
+| with no limit on memory, on 08a8c497 | 1.334 | 21% | 2.0% |
+
+So memory now costs this night about 0.01, where it cost 0.29. Each is one night, at a hundredth of the size, where trusted work is over its target of 1.5% with no limit too.
 
     go test ./internal/testbed/sim -v -timeout 0 -targets -shrink 100 -seed 1 -run 'Targets/large-in-8GB'
 
@@ -93,4 +98,5 @@ and one in 20 grows by up to two fifths on the way. "Before" is the same code wi
 - A worker with a limit still makes one large answer at a time. With leases it could make several, if answers could not then wait for each other.
 - A run can still be late, with no loss of standing, if it waits for a much longer run of about its own age, if it goes back to a checkpoint more than once, or if a new leader hears of hours that it lost to answers.
 - The child's own tables are counted only four times a second. Where Linux gives huge pages to all shared memory, the edge of each mapping can take 2 MiB more than is counted.
+- `job` and `workers` still call such a run running. Only its worker's own status and log say that it is set aside.
 - To make way for an urgent batch, `GivesWay` would have to say yes for lack of a slot too, and `planRuns` to let an urgent run pass one that is set aside.

@@ -31,6 +31,19 @@ A replay that overrules a root is also the witness against it, and the referee r
 The raw ratio of that timing was 1.285 and the corrected one 1.465. So the probe found the host about 13% faster during the batch than during the bare runs. Without that, the workers took about 1.05 times the bare runs.
 The probe is a model of 3 KB, and `basin.c` waits for memory. We cannot say which figure is nearer the truth.
 
+## A quarter of `real_size` is slow because of its size
+
+In full it had 1.09 (raw 1.11) on older code, and a quarter had 1.465 (raw 1.285). In seconds beyond the ideal, those raw figures are about 107 and 80. So the start and the tail did not grow, and are spread over a quarter of the work.
+We also played its shape in the simulator: runs of 42 s on 32 workers, two liars, 5% loss, and a change of leader. These are the median and the range of 11 seeds.
+
+| jobs | 810e1c4c | 08a8c497 |
+| --- | --- | --- |
+| 108, a quarter | 1.24 (1.20 to 1.45) | 1.33 (1.23 to 1.56) |
+| 216 | 1.15 (1.07 to 1.23) | 1.17 (1.08 to 1.21) |
+| 432, in full | 1.07 (1.07 to 1.08) | 1.09 (1.08 to 1.13) |
+
+So one version gives both raw figures, and the rest of the 1.465 is the probe's correction. The two columns do not compare versions, since the later simulator charges more for a dispute. We had no idle machine on which to run it.
+
 ## A night of 400 jobs does more work than it did
 
 Six runs of `night --scale 0.01 --stories` on a quiet machine of 32 cores, three of them on fe8e7298, took 16.0 to 18.5 s.
