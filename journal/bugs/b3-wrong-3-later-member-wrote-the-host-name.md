@@ -21,7 +21,7 @@ That guard is off if the first trial wrote those letters, or was cut short. It i
 
 ## Test
 
-`TestALaterMemberThatWritesItsMachinesNameFailsByName`, in `cmd/twinstep`. The tester's script failed before, and passes.
+`TestALaterMemberThatWritesItsMachinesNameFailsByName`, in `cmd/twinstep`. `check/bugs/fixed/later-member-sees-a-made-up-machine.sh` failed before, and passes.
 
 ## Cost
 

@@ -59,7 +59,7 @@ Python's `test_an_executable_file_has_the_pack_that_the_command_line_makes` fail
 The script `given_modes` and `TestChmodChangesTheCtimeOfALabsFile` failed without their fixes. So did `TestAProgramThatAsksForTheX87sExceptionsGetsNoUndefinedCodes`, with `it printed "504 504`,
 and two new cases of `TestACheckedStepStopsAtAllThatMayDifferBetweenMachines`.
 
-These are expected to fail: `TestKnownBugALabsFileHasNoCtimeOfItsOwn`, `TestKnownBugAGivenFileIsNeverReadOnly` and `TestKnownBugAnApproximateInstructionGivesOtherDigitsThanAtHome`.
+`TestKnownBugALabsFileHasNoCtimeOfItsOwn` is expected to fail. [What became of the others](../wrong-results.md) is in the journal.
 
 ## Cost
 
