@@ -12,13 +12,14 @@ import (
 // when it has finished, and then of each name that the copy lacks. That also works with -I and -S, unlike sitecustomize.
 
 // PythonAsks begins the path that Python gives to access. A variable's name follows, or nothing once it has made its copy,
-// or PythonAll if the program goes through that copy, as it does to make one of its own.
+// or PythonAll if the program goes through that copy, as it does to make one of its own. A prefix follows that if the
+// caller is known to heed only the names that have it, as numba's settings do.
 const PythonAsks, PythonAll = "/proc/self/twinstep/variable=", "="
 
 const pythonLines = `
 
 def _twinstep():
-    import posix
+    import posix, sys
     access, settled = posix.access, set()
 
     class Variables(dict):
@@ -39,7 +40,11 @@ def _twinstep():
                 return default
 
         def __iter__(self):
-            access(b"` + PythonAsks + PythonAll + `", 0)
+            caller = sys._getframe()
+            for _ in range(3):  # past os.environ and its items()
+                caller = caller.f_back or caller
+            is_numba = caller.f_globals.get("__name__") == "numba.core.config" and caller.f_code.co_name == "update"
+            access(b"` + PythonAsks + PythonAll + `" + (b"NUMBA_" if is_numba else b""), 0)
             return dict.__iter__(self)
 
     posix.environ.pop(b"` + decoy + `", None)

@@ -156,8 +156,11 @@ func (p *Process) answerPython(name string) error {
 			return failure("%v", err)
 		}
 	}
-	if slices.Contains(p.fs.Home.Withheld, name) {
-		if err := p.fs.Home.ReadWithheld(name); err != nil {
+	prefix, hasPrefix := strings.CutPrefix(name, home.PythonAll)
+	for _, withheld := range p.fs.Home.Withheld {
+		if withheld != name && !(hasPrefix && prefix != "" && strings.HasPrefix(withheld, prefix)) {
+			continue
+		} else if err := p.fs.Home.ReadWithheld(withheld); err != nil {
 			return failure("%v", err)
 		}
 	}
