@@ -141,12 +141,21 @@ func (g *guard) patrol(over <-chan struct{}, b bounds) {
 			call, used = now, ProcessorTime()
 		}
 		switch {
-		case g.measure() > b.bytes:
+		case g.holdsMoreThan(b.bytes):
 			g.halt(b.tooLarge)
 		case call%2 == 1 && ProcessorTime()-used > b.time:
 			g.halt(b.tooSlow)
 		}
 	}
+}
+
+// holdsMoreThan leaves out a native program's garbage. A referee makes much, as it reads a large program's code for each run.
+func (g *guard) holdsMoreThan(bytes uint64) bool {
+	if isOver := g.measure() > bytes; !isOver || !g.native {
+		return isOver
+	}
+	debug.FreeOSMemory()
+	return g.measure() > bytes
 }
 
 // measure returns the memory that the child holds, and tells its lease how much of that is its own.
