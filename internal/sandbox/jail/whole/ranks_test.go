@@ -126,6 +126,15 @@ func TestHeldSendsArriveOnceWhileTheirRankDoesSomethingElse(t *testing.T) {
 	}
 }
 
+func TestARankRunsTheCodeThatItHasJustReceived(t *testing.T) {
+	t.Parallel()
+	f, p := captureRanks(t)
+	f.args = []string{"functions"}
+	if printed := checkSchedules(t, f, p, 1, 2)["stdout"]; printed != "each was new\n" {
+		t.Errorf("it printed %q", printed)
+	}
+}
+
 func TestExchangesMoveTheClock(t *testing.T) {
 	t.Parallel()
 	f, p := captureRanks(t)

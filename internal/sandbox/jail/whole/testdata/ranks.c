@@ -231,10 +231,25 @@ static void pry(void) {
 
 static int launch(long n, const char *what);
 
+// Each rank receives a function from the one before it, over the function that it has just run. Every third has a pause, and so runs as a copy.
+static void functions(void) {
+	unsigned char *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	for (int i = 0; i < 30; i++) {
+		unsigned char code[] = {i % 3 ? 0x90 : 0xf3, 0x90, 0xb8, i, rank, 0, 0, 0xc3}; // mov $number, %eax; ret
+		int before = (rank + size - 1) % size;
+		transfer t[] = {{AWAITED, before, 1, -1, page, sizeof code}, {SEND, (rank + 1) % size, 1, 0, code, sizeof code}};
+		exchange(t, 2, ALL);
+		check(((int (*)(void))page)() == i + 256 * before);
+		check(compute(1, 12000 * (rank + 1)));
+	}
+	if (rank == 0) dprintf(1, "each was new\n");
+}
+
 static void act(const char *what) {
 	if (!strcmp(what, "ring")) ring();
 	else if (!strcmp(what, "rules")) rules();
 	else if (!strcmp(what, "holds")) holds();
+	else if (!strcmp(what, "functions")) functions();
 	else if (!strcmp(what, "times")) times();
 	else if (!strcmp(what, "seeds")) seeds();
 	else if (!strcmp(what, "probes")) probes();
