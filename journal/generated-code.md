@@ -43,13 +43,14 @@ The jail's soundness never rested on pinning. It rests on the checking translati
   To answer the write took twelve lines, because of rule 2, and all three refusals went.
 - **Julia wants PCLMULQDQ, FSGSBASE and XSAVEOPT** before it takes its code with FMA. To give those to every new program would move every root, and promise `rdfsbase`, which the jail refuses. So only an image with `libjulia` has them.
 - **Julia 1.12 starts a second thread,** and stops it with a segmentation fault. A job that loads Julia gets `JULIA_NUM_THREADS=1`. With `-t 2` its trial fails by name, as Java's does. A trial that ends before any such fault passes, and the job then fails by name.
+- **numba goes through all its variables,** and heeds only those that begin with `NUMBA_`. That needed `--clean-env`, which we missed while we ran it with an empty environment. The jail now knows that caller.
 - **PyTorch gave a false alarm.** oneDNN uses AVX-512 outside, and the experiment with the host's processor died, since MKL then loads a library that the trial had not. The run outside is now repeated with AVX2 alone, and equals the jail's.
 - A trial used to make its whole heap executable, for libraries that it had not seen yet. Those are now generated code like any other.
 
 ## Three holes that reading found, and the random programs did not
 
 - In a build that names a function, a detour lasted into the next step. A program could lower the translator's count in one step, and so end the next one early on the worker alone. The check of that step would have found nothing.
-- A rank keeps its flags at a call if the next instruction may read them. Another rank could change that instruction while it waited, and the state then held flags that may be undefined. This one has no test.
+- A rank keeps its flags at a call if the next instruction may read them. Another rank could change that instruction while it waited, and the state then held flags that may be undefined.
 - A chain of system calls could seal pages without bound, and each of 256 processes could keep 32 MiB of them.
 
 ## Random programs
@@ -67,7 +68,7 @@ At first seven were missed, and each taught us something:
 | A write unseals a read-only page. | That does harm only within 15 bytes of the page, where the process then never ends. |
 | The scan stops at the end of a page. | Too few pinned instructions lay across one. |
 
-We did not fuzz ranks, and no Intel processor has run any of this.
+One test has ranks send each other code. We did not fuzz them, and no Intel processor has run any of this.
 
 ## An independent attempt to break it
 
@@ -80,14 +81,23 @@ It placed 287 cases by hand, and ran each in three builds and five ways: calls a
 
 ## Speed
 
-Processor time, beside a native run on the same busy core. Each is one run, with a trial of 50 time steps.
+Processor time, with start-up, beside a native run on the same busy core. Each figure is one run. All print what they do outside, PyTorch with AVX2.
 
-| model | native seconds | times native |
-| --- | --- | --- |
-| numba, a stencil | 16 | 2.2 |
-| Julia, the same | 21 | 2.4 |
-| JAX, the same | 100 | 1.5 |
-| PyTorch, two convolutions | 54 | 2.0 |
+| model | today: native seconds | times native | with a trial that warms up: native seconds | times native |
+| --- | --- | --- | --- | --- |
+| numba, a stencil | 16 | **2.2** | 13 | 1.08 |
+| Julia, the same | 21 | **2.4** | 50 | 1.17 |
+| JAX, the same | 100 | **1.5** | 31 | 1.02 |
+| PyTorch, two convolutions | 54 | **2.0** | 34 | 1.16 |
 
-All print what they do outside, PyTorch with AVX2. The time does not go on seals. The trial's seconds of translation end within the imports, so no meter ends a step of the model.
-Each job goes back once, and then runs in translation, in one very long step.
+Today's trials had 50 time steps, and the others as many as their jobs. So the columns differ in that too, though neither kind of trial reached its exit.
+
+**The time does not go on seals.** A trial's few seconds of translation end within the imports, so no meter ends a step of the model. Each job goes back once, and then runs in translation, in one very long step.
+The trial on the right does not count the time in which it keeps meeting new code ("Leave the time in which a trial meets new code out of its patience", which is not on main). It changes no rule, only which meters are chosen.
+It was left out because it lengthens the trial of every large program, from 26 s to 38 s for numba and from 54 s to 187 s for Julia, each on busy cores, and the gate has not run with it.
+
+## What stands in the way
+
+- Generated code can have no meter. These four models pass through a library in each few time steps. One that does not, such as a time loop inside numba, would still go on in translation.
+- The copies of numba's start-up take 31 of the translator's 32 MiB.
+- LLVM's OpenMP copies its whole environment, so conda-forge's PyTorch needs `--clean-env`. It heeds only a few prefixes, but nothing tells the jail when it has finished copying.
