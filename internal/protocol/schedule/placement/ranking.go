@@ -137,8 +137,9 @@ func (s *Scheduler) rank(q *estimate.Queue, job *estimate.Job) *ranking {
 			}
 		}
 	}
+	kept := r.keptForFirstRuns(q)
 	s.Rand.Shuffle(len(r.parties), func(i, j int) { r.parties[i], r.parties[j] = r.parties[j], r.parties[i] })
-	slices.SortStableFunc(r.parties, func(a, b *contender) int { return cmp.Compare(a.finish, b.finish) })
+	slices.SortStableFunc(r.parties, func(a, b *contender) int { return cmp.Compare(a.finish+kept(a), b.finish+kept(b)) })
 	s.kinOf(s.Timing(job)).ranking = r
 	return r
 }
@@ -323,4 +324,22 @@ func (c *contender) endOf(relative float64) time.Duration {
 		return c.wait + estimate.Scale(c.run, relative)
 	}
 	return min(c.wait+estimate.Scale(c.run, relative), c.fastest.finish+estimate.Scale(c.fastest.run, relative-1))
+}
+
+// keptForFirstRuns returns how much later a party ranks, so that its slots start jobs. Once so many parties are in doubt
+// that they start jobs too, each job that another starts saves a third run. So the checks go to those in doubt, while they keep up.
+func (r *ranking) keptForFirstRuns(q *estimate.Queue) func(*contender) time.Duration {
+	var inDoubt uint64
+	for _, c := range r.parties {
+		if c.InDoubt && !c.Invited {
+			inDoubt += uint64(c.Weight)
+		}
+	}
+	keeps := q.MayStart() && float64(inDoubt) > (1-leastStarters)*float64(r.listed)
+	return func(c *contender) time.Duration {
+		if keeps && c.MayStart && !c.InDoubt {
+			return keptForRuns * c.run
+		}
+		return 0
+	}
 }

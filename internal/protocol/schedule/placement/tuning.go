@@ -64,6 +64,8 @@ const (
 	drawsPerSlot = 1.0 / 8
 	// Parties in doubt start no jobs while the others hold this share of the weight that is online.
 	leastStarters = 0.4
+	// After that, the others rank so many runs later in the draws.
+	keptForRuns = 2
 )
 
 // Offers.
