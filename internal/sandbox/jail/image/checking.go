@@ -195,7 +195,7 @@ func (img *Image) hazardOf(i instruction) string {
 		return ""
 	case len(code) == 0 && Find(img.Code, i.addr) < 0 && (i.addr < lowestMapped || i.addr >= lowestAddr): // it crashes
 		return ""
-	case i.length == 0:
+	case i.length == 0, i.length > longestInstruction: // the copy of one that is too long may not be
 		return "bytes that are no instruction"
 	}
 	switch r := remedyFor(i.decoded, i.code); {

@@ -149,6 +149,7 @@ func TestGeneratedCodeIsPinnedOrElseStopsTheCheck(t *testing.T) {
 		"pushf":              {printed: "0", refusal: "pushf"},
 		"xsave":              {printed: "0", refusal: "xsave"},
 		"undefined flag":     {printed: "0", refusal: "undefined"},
+		"longest jump":       {printed: "0"},
 		"own page":           {failure: "may not write to the page that it runs on", refusal: "has to rewrite"},
 		"trap":               {failure: "a trap"},
 		"flags with threads": {failure: "may read the processor's flags"},
@@ -160,6 +161,19 @@ func TestGeneratedCodeIsPinnedOrElseStopsTheCheck(t *testing.T) {
 			}
 			if want.refusal == "" && !checked.equals(usual) ||
 				want.refusal != "" && (!errors.Is(checked.err, program.ErrUnrepeatable) || !strings.Contains(checked.err.Error(), want.refusal)) {
+				t.Errorf("%s: in the check it printed %q: %v", deed, checked.printed, checked.err)
+			}
+		}
+	}
+}
+
+// A processor refuses it, but its copy may be shorter. So whether the job crashes depends on whether it is in translation just then.
+func TestAnInstructionThatIsTooLongStopsTheCheck(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	for _, p := range buildsOf(jailtest.Compile(t, "testdata/writes.c", "-static", "-pthread")) {
+		for _, deed := range []string{"long jump", "long load"} {
+			if checked := checkedEndingOf(t, p, deed); !errors.Is(checked.err, program.ErrUnrepeatable) {
 				t.Errorf("%s: in the check it printed %q: %v", deed, checked.printed, checked.err)
 			}
 		}

@@ -11,6 +11,7 @@ static void *raiseFlag(void *unused) { flag = 1; return unused; }
 
 __attribute__((noinline)) void advance(void) { static long calls; asm volatile("addq $0x12345678, %0" : "+m"(calls)); }
 
+#define SEVEN_PREFIXES "\x2e\x2e\x2e\x2e\x2e\x2e\x2e"
 #define DEED(name, code) {name, code, sizeof code - 1}
 static const struct { const char *name, *code; size_t size; } deeds[] = {
 	DEED("rdrand", "\x0f\xc7\xf0\x31\xc0\xc3"),
@@ -24,6 +25,9 @@ static const struct { const char *name, *code; size_t size; } deeds[] = {
 	DEED("spin", "\x83\x3f\x00\x74\xfb\x31\xc0\xc3"),
 	DEED("flags with threads", "\xb8\x18\0\0\0\xf9\x0f\x05\x0f\x92\xc0\xc3"), /* stc; sched_yield; setc */
 	DEED("spoil", "\xf3\x90\x48\xb8\0\0\0\xf0\xff\x0f\0\0\x48\xc7\x00\0\x01\0\0\x31\xc0\xc3"), /* pause; it lowers the translator's count */
+	DEED("long jump", SEVEN_PREFIXES SEVEN_PREFIXES "\xeb\0\x31\xc0\xc3"), /* of 16 bytes, which is one too many */
+	DEED("long load", SEVEN_PREFIXES "\x2e\x2e\x2e\x8b\x05\0\0\0\0\x31\xc0\xc3"), /* likewise, with a relative operand */
+	DEED("longest jump", SEVEN_PREFIXES "\x2e\x2e\x2e\xe9\0\0\0\0\x31\xc0\xc3"),
 	DEED("many pages", "\x31\xc0\xc3"),
 };
 
