@@ -79,6 +79,14 @@ It placed 287 cases by hand, and ran each in three builds and five ways: calls a
 - gfortran's trampolines on a thread's stack, which used to crash, take 713 times native: each call flips the page twice.
 - A process that blocks in a call between `fxam` and `fnstsw` reads zeros, in any code and on every machine. Only hand-written assembly does that.
 
+A second attempt came after those mends. It found [an instruction that is too long](bugs/b3-second-1-too-long-an-instruction-passed-the-check.md), which crashed in place and passed the check. The rest held:
+
+- 1,117 jumps, calls and relative operands with random prefixes, in place and in the check. The check refused 303. Two `bt` reached the check's own memory, which crashes on every worker. The others had equal states.
+- 14 uses of `/proc/self/mem`, in three builds and three ways: after `fork` and `vfork`, by `pwritev`, with wild offsets and sizes, and from the code that it rewrites. Unlike Linux, the jail lets `sendfile` write there.
+- A ring of ranks that receive their code into sealed pages, across the end of one, under eight random schedules with restores.
+
+It only read the estimates' stubs, and the bounds on seals and copies. It tried no hostile state.
+
 ## Speed
 
 Processor time, with start-up, beside a native run on the same busy core. Each figure is one run. All print what they do outside, PyTorch with AVX2.

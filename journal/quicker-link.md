@@ -59,3 +59,6 @@ A reviewer who wrote none of it played 2,000 audited games with kept blobs, and 
 | Junk was kept too: an output in a dispute's answer, and the blobs of a bad proof. | It is not. |
 
 One remark stands. A kept blob that every node loses counts as lost in a backup, until its dispute ends.
+
+A second reviewer read the mends, and ran only their tests. It found nothing. A worker knows a kept blob by its digest, and a node by its whole name. So a liar might hope to stop the honest side's upload with a name that differs.
+But unknown fields are dropped on arrival, and a blob with a false size is not kept. A damaged pack has no chunks, so any rot ends in the mended case, and never in a bad proof.

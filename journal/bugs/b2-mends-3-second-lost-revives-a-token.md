@@ -28,3 +28,5 @@ Every token also ends if those are the first machines after all, and have lost t
 
 `revokeListed` could ask `lossesSince`, as a restore does. But the nodes agree on one ending by the term of the loss, which only the gate knows, so the gate must learn of the record first.
 The gate turned out to have what it needs: an override lifts the term, and a note has its term.
+
+An independent reading of the fix found no way round it. It ran no further recovery.

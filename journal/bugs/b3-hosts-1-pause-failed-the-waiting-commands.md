@@ -29,3 +29,5 @@ A script that paused a batch in order to end its `exec` must cancel it.
 
 `wait` and the clients' waits could have changed too. Their documents promise that they return, and a script that pauses and then waits would hang.
 The ledger stores only the reason's text, which is the same in every release, so the field is read from that.
+
+An independent reading looked for a wait that never ends. A cancel, a deadline and the batch's end all clear the pause, so it found none.

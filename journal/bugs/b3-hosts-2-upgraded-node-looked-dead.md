@@ -28,3 +28,5 @@ Anybody who reaches the port learns that an upgrade is under way, and its data f
 
 Our first version answered every request with a refusal. Reading showed two harms. A worker takes any answer to `/livez` for a node of another version, and leaves once most nodes give one, though the upgrade can still be taken back.
 And a passing `/livez` would end Kubernetes's startup probe before a long conversion. So probes still get no answer.
+
+An independent reading found no fault: the port is free again before the node opens it for good, and a port that is taken gives its own error.

@@ -39,3 +39,8 @@ None of the 13,280 recorded histories reaches either: their fleets have too many
 It has a third case: the freed party is of no use to a leg whose start has just gone, and nothing asked the leg before for that.
 
 The independent tester's fuzzer is now `TestNoMixOfCommandsLeavesAJobStuck`. It found a stale block in 9 of 2,500 seeds before the fix. After it, there is none in 3,000.
+
+## A second attempt to break it
+
+An audit still ends such a recall, which `TestAnAuditEndsARecallThatIsBlockedForWantOfParties` asserts. By reading, colluders gain no draw: the new bar is only on parties that hold the accepted root, so a wrong result never bars an honest party's own run.
+One case is left: [an exposed machine can use up its party's runs](b3-second-2-exposed-machine-uses-up-a-recall.md).

@@ -123,3 +123,17 @@ func TestKnownBugARightOutputGetsAnAlarmIfTheTrueRunEndsInAnEarlierLeg(t *testin
 		t.Error("a right output has an alarm:", Describe(y.job(1)))
 	}
 }
+
+func TestKnownBugAnExposedMachineUsesUpItsPartysRunsOfARecall(t *testing.T) {
+	known.Failing(t, "b3-second-2", "the sound machine cannot end it")
+	y := newYard(t)
+	exposed, sound := y.recheckInVain()
+	for range game.MaxAttemptsBeforeReplay / 2 {
+		if job := y.Job(theJob); job != nil {
+			y.finish(y.give(job, exposed).Job)
+		}
+	}
+	if y.Job(theJob) == nil || y.again(1, sound).Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error("the sound machine cannot end it:", Describe(y.job(1)))
+	}
+}

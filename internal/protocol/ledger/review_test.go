@@ -85,8 +85,8 @@ func (y *yard) failReplays(id ledger.JobID, pool *ledger.Worker) {
 	}
 }
 
-// The true result of two exposed colluders takes three other parties, and there is only one.
-func TestTheOnlyThirdPartyLeavesAttemptsOfARecallForOthers(t *testing.T) {
+// blockForWantOfParties recalls batch 3. The true result of two exposed colluders takes three other parties, and there is only one.
+func blockForWantOfParties(t *testing.T) plot {
 	p, id := newPlot(t, Lasting), ledger.JobID{Batch: 3}
 	p.checkShortcutsAlways()
 	p.Cast(p.Horizon(), truthful)
@@ -101,17 +101,30 @@ func TestTheOnlyThirdPartyLeavesAttemptsOfARecallForOthers(t *testing.T) {
 	if job := p.job(3); game.PhaseOf(job) != game.Blocked || len(game.RecentAttempts(job)) != game.MaxAttemptsBeforeReplay/2 {
 		t.Fatal("with no other party:", Describe(job))
 	}
+	return p
+}
+
+func TestAnAuditEndsARecallThatIsBlockedForWantOfParties(t *testing.T) {
+	p := blockForWantOfParties(t)
+	if p.audit(3); p.again(3, p.pool).Recall != pb.Recall_RECALL_CONFIRMED {
+		t.Error(Describe(p.job(3)))
+	}
+}
+
+func TestTheOnlyThirdPartyLeavesAttemptsOfARecallForOthers(t *testing.T) {
+	p := blockForWantOfParties(t)
 	if job := p.again(3, p.join("east", "e", truthful), p.join("west", "w", truthful)); job.Recall != pb.Recall_RECALL_CONFIRMED {
 		t.Error("with two more:", Describe(job))
 	}
 }
 
-// The only third party makes the recall's run on a machine whose word does not count. No change in the fleet follows to bring a review.
-func TestARunThatDoesNotCountLeavesItsPartyFreeToEndTheRecall(t *testing.T) {
-	y := newYard(t)
+// recheckInVain has the only third party make a recall's run on a machine whose word does not count, and all replays fail.
+// No change in the fleet follows to bring a review.
+func (y *yard) recheckInVain() (exposed, sound *ledger.Worker) {
+	t := y.t
 	y.checkShortcutsAlways()
 	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", truthful), y.join(ledger.Referee, "pool", truthful)
-	exposed, sound := y.join("south", "s1", truthful), y.join("south", "s2", truthful)
+	exposed, sound = y.join("south", "s1", truthful), y.join("south", "s2", truthful)
 	y.play(Lasting, north, rogue)
 	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200})
 	y.again(y.play(Lasting, exposed, north).Batch, pool)
@@ -123,6 +136,12 @@ func TestARunThatDoesNotCountLeavesItsPartyFreeToEndTheRecall(t *testing.T) {
 	if y.failReplays(theJob, pool); y.Job(theJob) == nil {
 		t.Fatal("it is blocked:", Describe(y.job(1)))
 	}
+	return exposed, sound
+}
+
+func TestARunThatDoesNotCountLeavesItsPartyFreeToEndTheRecall(t *testing.T) {
+	y := newYard(t)
+	_, sound := y.recheckInVain()
 	if job := y.again(1, sound); job.Recall != pb.Recall_RECALL_CONFIRMED {
 		t.Error(Describe(job))
 	}
