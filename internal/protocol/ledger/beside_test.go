@@ -13,6 +13,7 @@ func TestARootIsCheckedBesideItsDisputeWithAConvictWhichStillBlocksIt(t *testing
 	for _, convictIsRight := range []bool{false, true} {
 		y := newYard(t)
 		convict, other, third := y.join("rogue", "r", liar), y.join("north", "n", truthful), y.join("south", "s", truthful)
+		y.join("rogue", "another", liar)
 		job := y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400))
 		if convictIsRight {
 			y.Cast(y.Horizon(), truthful)
@@ -26,6 +27,9 @@ func TestARootIsCheckedBesideItsDisputeWithAConvictWhichStillBlocksIt(t *testing
 		y.finish(y.start(convict, y.join("witness", "w", truthful)))
 		if y.want(convict, "convicted"); y.Needs(job).Runs != 1 {
 			t.Fatal("only one root has a voucher:", Describe(job))
+		}
+		if list, _ := y.Shortlist(job, job.Attempts[1], y.Ranks([]string{"rogue", "south", "witness"})); y.Parties()[list.Pick(0)].Name == "rogue" {
+			t.Error("the convict's party is first in the draw, as it would not be after the verdict")
 		}
 		if convictIsRight {
 			y.Cast(y.Horizon(), colluder)
