@@ -111,7 +111,7 @@ func (t Turn) Reopen() {
 	t.do(Reopen{})
 	t.borrowInputs()
 	for _, a := range job.Attempts {
-		if Trusted(a) && !t.Trust.StillReplay(job, a) {
+		if Trusted(a) && !t.Trust.StillReplay(job, a) && a.State != cancelled { // as its owner's, one that was taken back would owe a root
 			t.demote(a)
 		}
 	}

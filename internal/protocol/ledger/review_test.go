@@ -189,3 +189,24 @@ func TestNoRecallStaysBlockedForNothingWhenPartiesAreFew(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplayThatWasTakenBackOwesNothingInALaterRecall(t *testing.T) {
+	y := newYard(t)
+	north, south, former := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("west", "w", truthful)
+	y.measure(former, pb.Action_ACTION_TRUST)
+	job := y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 20))
+	y.give(job, north)
+	y.commit(job)
+	hurried := y.Grant(ledger.IDOf(job), former.Id)
+	hurried.GetGrant().Hurried = true
+	y.Do(hurried)
+	y.measure(former, pb.Action_ACTION_UNTRUST)
+	y.finish(job, south)
+	y.measure(north, pb.Action_ACTION_QUARANTINE)
+	if job = y.job(y.audit(1)); !ledger.Recalled(job) || len(job.Attempts) != 3 {
+		t.Fatal("it is not the case that was meant:", Describe(job))
+	}
+	if err := CheckHeard(y.Ledger, job); err != nil || len(game.Debts(job)) > 0 {
+		t.Errorf("it is owed %v (%v): %s", game.Debts(job), err, Describe(job))
+	}
+}
