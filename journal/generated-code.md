@@ -57,6 +57,7 @@ The jail's soundness never rested on pinning. It rests on the checking translati
 
 `testdata/generates.c` makes functions from a seed, across the end of a page, and changes them by each route. Each program runs outside the jail, in the check, and once more with random changes between
 full speed and translation, dropped copies, and restores of earlier states. All states must be equal, and so must what it prints.
+**No state differed in 92,000 programs,** with 1.3 million states and 15,000 crashes, which took two busy cores for under an hour. The last 52,000 ran on the code as it is. The aim is a million.
 
 We planted 31 mistakes, one at a time: in each route by which a page changes, each pattern of the scan, each use of a door, and each right of a twin. Each is found within 150 programs, one of them by a run that never ends.
 At first seven were missed, and each taught us something:
@@ -77,6 +78,7 @@ It placed 287 cases by hand, and ran each in three builds and five ways: calls a
 
 - `write` to `/proc/self/mem` moved the offset twice, and so put code in the wrong place. The random programs had used only `pwrite`. It is fixed.
 - gfortran's trampolines on a thread's stack, which used to crash, take 713 times native: each call flips the page twice.
+- A second attempt found that an instruction of over 15 bytes crashes in place, and may run in a copy. That was so in all code before.
 - A process that blocks in a call between `fxam` and `fnstsw` reads zeros, in any code and on every machine. Only hand-written assembly does that.
 
 A second attempt came after those mends. It found [an instruction that is too long](bugs/b3-second-1-too-long-an-instruction-passed-the-check.md), which crashed in place and passed the check. The rest held:
@@ -86,6 +88,12 @@ A second attempt came after those mends. It found [an instruction that is too lo
 - A ring of ranks that receive their code into sealed pages, across the end of one, under eight random schedules with restores.
 
 It only read the estimates' stubs, and the bounds on seals and copies. It tried no hostile state.
+
+## On a cluster
+
+Each of the four ran on one node and two workers, against a liar and then against a flip. All eight verdicts name the cheat, each at one step. These builds had the trial that warms up, below.
+In numba that step was in the middle of the model's loop. The other three jobs were so short that their model ran in the last step, and the cheats cheated there, which shows less of a flip.
+The first flip got no verdict, because [garbage stopped the referee](bugs/b3-jit-1-garbage-stopped-the-referee.md).
 
 ## Speed
 
