@@ -1,6 +1,6 @@
 # An upgrade's pause failed a lab's waiting command
 
-Ids: b3-hosts-1
+Ids: b3-hosts-4
 State: fixed
 Found by: an independent test of upgrades, on 810e1c4c
 

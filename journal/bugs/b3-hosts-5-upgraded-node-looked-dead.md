@@ -1,6 +1,6 @@
 # A node that waited for the others to upgrade looked dead
 
-Ids: b3-hosts-2
+Ids: b3-hosts-5
 State: fixed
 Found by: an independent test of upgrades, on 810e1c4c
 
