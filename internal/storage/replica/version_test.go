@@ -167,9 +167,9 @@ func TestThePowerMayFailAtAnyWriteOfAnUpgrade(t *testing.T) {
 		var disks []*memdisk.Disk // as a cut before each write would leave it
 		n, chance := c.nodes[1], rand.New(rand.NewPCG(1, 1))
 		n.fault.Store(new(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				mu.Lock()
-				defer mu.Unlock()
+			mu.Lock()
+			defer mu.Unlock()
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && n.fault.Load() != nil { // a compaction may get here after the last cut
 				disks = append(disks, c.copyDisk(1), n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: chance}))
 			}
 			return nil
@@ -177,7 +177,9 @@ func TestThePowerMayFailAtAnyWriteOfAnUpgrade(t *testing.T) {
 		if err := c.startConverting(1); err != nil {
 			t.Fatal(err)
 		}
+		mu.Lock()
 		n.fault.Store(nil)
+		mu.Unlock()
 		c.crash(1)
 		stages := map[string]int{}
 		for _, n.disk = range append(disks, n.disk) {
