@@ -383,7 +383,12 @@ func (d *desk) awaitParked(batch string) {
 func TestTheSameExecBringsBackWhatTheClusterHasLost(t *testing.T) {
 	d := newDesk(t)
 	const command = execInto + "runs --file forcing -- ./model '{1..2}'"
-	run := d.start("head -c 100000 /dev/zero >forcing; " + command)
+	run := d.start("head -c 100000 /dev/zero >forcing; " + command + " 2> >(tee ../said >&2)")
+	// The batch is listed a moment before exec has the node's answer. Without that, exec would still be submitting.
+	d.until("exec has submitted", func() bool {
+		said, _ := os.ReadFile(filepath.Join(d.dir, "../said"))
+		return strings.Contains(string(said), "Submitted")
+	})
 	name := d.awaitBatch(1).Name
 	d.loseBlobs()
 	d.staffed().awaitParked(name)
