@@ -73,7 +73,7 @@ func (s *Scheduler) requestDraws(k *kin) {
 		}
 		s.rules = nil
 	})
-	for _, d := range append(c.sure.lists[:], c.quick, c.again, c.checks, c.starts, c.short.standIns, c.short.online) {
+	for _, d := range append(c.sure.lists[:], c.quick, c.again, c.checks, c.starts, c.short.standIns, c.short.replays, c.short.online) {
 		for jobs := range slices.Chunk(d.GetJobs(), view.JobsPerEntry) {
 			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: d.Ranking, StandIn: d.StandIn, Jobs: jobs}}})
 		}
@@ -92,7 +92,7 @@ type drawing struct {
 }
 
 func (c *drawing) jobs() int {
-	return len(c.quick.GetJobs()) + c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + len(c.short.standIns.Jobs) + len(c.short.online.Jobs)
+	return len(c.quick.GetJobs()) + c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + c.short.jobsForReferee() + len(c.short.online.Jobs)
 }
 
 // requestDrawFor adds a job to the command that suits it, if any does.
@@ -110,6 +110,7 @@ func (s *Scheduler) requestDrawFor(c *drawing, q *estimate.Queue, e estimate.Wai
 		candidates = []*estimate.Attempt{nil}
 	}
 	switch {
+	case s.replacesFailing(c.short, q, job):
 	case (len(candidates) == 0 || job.Replayed) && s.requestQuickDraw(c, q, job):
 	case slices.ContainsFunc(candidates, func(a *estimate.Attempt) bool {
 		// With a trusted replay, any ranking is enough for a draw. One that left out the only

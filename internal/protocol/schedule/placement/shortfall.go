@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
 	"github.com/twinstep/twinstep/internal/protocol/schedule/patience"
+	"github.com/twinstep/twinstep/internal/protocol/view"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -15,6 +18,8 @@ type shortfall struct {
 	r *ranking
 	// Draws among the parties that could start now and the referee, and among all that are online and have room.
 	standIns, online draws
+	// Draws that only the referee can win.
+	replays draws
 	// How many more of the batch's jobs may wait for a trusted worker, once that has been counted.
 	places  int
 	counted bool
@@ -24,7 +29,20 @@ func (s *Scheduler) newShortfall(r *ranking, ready draws) *shortfall {
 	return &shortfall{
 		r: r, online: s.newDraws(r, func(c *contender) bool { return !c.full }),
 		standIns: draws{HoldDraws: &ledgerpb.HoldDraws{Ranking: ready.Ranking, StandIn: true}, ranks: ready.ranks},
+		replays:  draws{HoldDraws: &ledgerpb.HoldDraws{StandIn: true}, ranks: &view.Ranking{}},
 	}
+}
+
+// replacesFailing has the referee take a recall whose draw could only fall on parties that fail every job. Each run that
+// they lose ends in a replay anyway, and one staller would otherwise hold up all recalls in turn.
+func (s *Scheduler) replacesFailing(short *shortfall, q *estimate.Queue, job *estimate.Job) bool {
+	isSound := func(c *contender) bool { return !job.Bars(&c.Party.Party) && !c.Party.Failing() }
+	return job.Recalled && !job.Replayed && !slices.ContainsFunc(short.r.parties, isSound) && !s.alone(short.r, job, nil) &&
+		s.CanReplay(job) && s.hasPlace(short, q) && s.requestDraw(short.replays, q, short.r, job, nil)
+}
+
+func (short *shortfall) jobsForReferee() int {
+	return len(short.standIns.Jobs) + len(short.replays.Jobs)
 }
 
 // makeUpFor finds another way to check one of a job's roots, once the job has waited long enough.
@@ -78,5 +96,5 @@ func (s *Scheduler) hasPlace(short *shortfall, q *estimate.Queue) bool {
 			}
 		}
 	}
-	return len(short.standIns.Jobs) < short.places
+	return short.jobsForReferee() < short.places
 }
