@@ -166,6 +166,26 @@ func TestARecallEndsWhileTheOtherPartiesAreAway(t *testing.T) {
 	}
 }
 
+func TestRecallsDoNotWaitInTurnForTheOnlyThirdPartyIfItStalls(t *testing.T) {
+	const jobs = 60
+	n := New(*seed)
+	n.AddTrusted(4)
+	pair := n.AddMany(2, Machine{Slots: 4})
+	n.Submit(Batch{Name: "a", Jobs: jobs, Run: time.Minute})
+	wantAllAccepted(t, n, 2*time.Hour)
+
+	pair[0].Down()
+	pair[0].Player = ledgertest.Player{Kind: ledgertest.Flip, Step: -1}
+	pair[0].Up()
+	n.Submit(Batch{Name: "b", Jobs: 1, Run: time.Minute})
+	n.Until(time.Hour, func() bool { return ledger.ReadBatch(n.Store, "a").Recalls > 0 })
+	n.Add(Machine{Owner: "staller", Slots: 1, Player: ledgertest.Player{Kind: ledgertest.Stall, Step: -1}})
+	n.Pass(45 * time.Minute) // the trusted slots need 15
+	if b := ledger.ReadBatch(n.Store, "a"); b.Recalls != jobs || n.Ledger().Batch(b.Id) != nil || n.Err() != nil {
+		t.Errorf("%d of %d recalls are open: %v", b.OpenRecalls, b.Recalls, n.Err())
+	}
+}
+
 func TestABatchThatCannotBeCheckedHoldsUpNoOther(t *testing.T) {
 	n := New(*seed) // with no trusted worker to stand in
 	n.AddMany(3, Machine{Slots: 2})[2].Down()
