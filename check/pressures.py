@@ -66,13 +66,13 @@ def memory_mb(worker: Process) -> int:
 def set_aside(w: World, harmed: bool = False) -> None:
     """Runs outgrow their trial on workers that are full, and a liar makes those answer. A worker is harmed just after it has set a run aside."""
     def count(worker: Process) -> int:
-        return (w.folder / f"{worker.name}.log").read_text(errors="replace").count(SET_ASIDE)
+        return int((w.folder / f"{worker.name}.log").read_text(errors="replace").count(SET_ASIDE))
 
     def meter(stop: Event) -> None:
         peak, before = 0, [0] * len(full)
         while not stop.wait(0.3):
             now = [memory_mb(worker) for worker in full]
-            peak, before = max(peak, *map(min, now, before)), now
+            peak, before = max(peak, *(min(pair) for pair in zip(now, before))), now
         w.expect("D217", f"the most that a worker held, {peak} MB, is within its {limit}", 0 < peak <= limit, True)
 
     def harm(stop: Event) -> None:
@@ -86,7 +86,7 @@ def set_aside(w: World, harmed: bool = False) -> None:
             elif how == "leader":
                 kill_leader(w)
             elif how == "pause":
-                w.pause(hit[0]), time.sleep(12), w.resume(hit[0])
+                w.pause(hit[0]), stop.wait(12), w.resume(hit[0])
             else:
                 for path in large_files(hit[0].data, 10 << 20):
                     spoil(w, path, how)
@@ -96,7 +96,7 @@ def set_aside(w: World, harmed: bool = False) -> None:
     full = [w.worker(name, slots=3, declared=3, flags=["--memory", f"{limit}MB"]) for name in ("ada", "bob")]
     w.worker("cheat", f"lie:rate=1,seed={w.seed}")
     w.online()
-    with beside(meter, *[harm] * harmed):
+    with beside(meter, lambda stop: pardon(w, stop), *[harm] * harmed):
         while len(w.batches) < 5 and sum(map(count, full)) < (8 if harmed else 3):
             w.submit(batch := f"b{len(w.batches)}", [job(w, "swell", 24, 190, 12) for _ in range(6)], "--run-time", "20s")
             w.take(batch, 300)
@@ -118,15 +118,15 @@ def generated_code(w: World) -> None:
         w.worker(name)
     w.worker("cheat", f"lie:rate=0.5,seed={w.seed}"), w.worker("mute", f"mute:rate=0.3,seed={w.seed + 1}")
     with beside(lambda stop: pardon(w, stop), *long_faults(w)[::2]):
-        for n, flags in enumerate([[], ["--leg", "40"], ["--trusted-share", "1"]]):
-            w.submit(f"b{n}", [job(w, "forge", w.rng.choice([1, 150, 150, 400])) for _ in range(8 if n == 0 else 3)], *flags)
+        for n, flags in enumerate(["", "--leg 40", "--trusted-share 1"]):
+            w.submit(f"b{n}", [job(w, "forge", w.rng.choice([1, 150, 150, 400])) for _ in range(8 if n == 0 else 3)], *flags.split())
         w.take("b0", 150)
     w.finish(300, 120)
 
 
 @trial(on_request=True)
 def sent_from_trace(w: World) -> None:
-    """Both holders of an output are on thin links. In mid-upload, the sender's trace rots, is cut short or deleted, or the sender is killed or rolled back."""
+    """Both holders of an output are on thin links. In mid-upload, the sender's trace rots, is cut short or deleted, or the sender is killed."""
     prepare(w, bucket=False)
     workers = [w.worker(name) for name in ("ada", "bob", "cy")]
     w.online()
@@ -152,7 +152,7 @@ def quicker_holder(w: World, quick: str = "", harmed: bool = False) -> None:
     def harm(stop: Event) -> None:
         rng = random.Random(w.seed)
         while not stop.wait(rng.uniform(3, 8)):
-            rng.choice([w.kill, w.wipe])(other)
+            (w.kill if rng.random() < 0.5 else w.wipe)(other)
             w.start(other)
 
     prepare(w, bucket=False)
@@ -214,12 +214,15 @@ def uneven_fleet(w: World, colluders: bool = False) -> None:
         def play(stop: Event) -> None:
             rng = random.Random(f"{w.seed} {mine[0].name}")
             while not stop.wait(rng.uniform(2, 6)):
-                worker, how = rng.choice(mine), rng.choice(["kill", "wipe", "leave", "pause", "cut"])
-                {"kill": w.kill, "wipe": w.wipe, "pause": w.pause, "leave": lambda x: terminate(w, x, 25), "cut": lambda x: w.cut([x], w.nodes)}[how](worker)
+                worker, (harm, mend) = rng.choice(mine), rng.choice(faults)
+                harm(worker)
                 stop.wait(rng.choice([0, 2, 15]))
-                {"pause": w.resume, "cut": lambda x: w.cut([x], w.nodes, "del")}.get(how, w.start)(worker)
+                mend(worker)
         return play
 
+    faults: list[tuple[Callable[[Process], None], Callable[[Process], None]]] = [
+        (w.kill, w.start), (w.wipe, w.start), (lambda worker: terminate(w, worker, 2), w.start), (w.pause, w.resume),
+        (lambda worker: w.cut([worker], w.nodes), lambda worker: w.cut([worker], w.nodes, "del"))]
     honest = [w.worker(f"honest-{n}", "slow:factor=3" * (n == 0), drop=0.05 * (n % 2), flags=["--grace", "2s"]) for n in range(4)]
     for n in range(2):
         w.worker(f"cheat-{n}", f"lie:rate=0.4,seed={w.seed + n * (not colluders)}")
@@ -286,11 +289,13 @@ def waits_to_upgrade(w: World, release: str) -> None:
     stop_cleanly(w, workers)
     time.sleep(3)
     stop_cleanly(w, w.nodes)
-    start_with(w, new, [first]), w.start(*w.nodes[1:])
+    start_with(w, new, [first])
+    w.start(*w.nodes[1:])
     w.client.binary = new
     waiting([first])
     w.client.binary = old
-    w.kill(first), start_with(w, old, [first])
+    w.kill(first)
+    start_with(w, old, [first])
     w.cluster.leader()
     w.submit("between", [ocean(n, 2000) for n in range(10)])
     time.sleep(3)
@@ -300,7 +305,9 @@ def waits_to_upgrade(w: World, release: str) -> None:
     waiting([first])
     w.batches["during"] = [ocean(n, 1000) for n in range(10)]
     command = Command(w, "submit", w.jobs.write_batch("during", w.batches["during"]), "--batch", "during", "--out", w.jobs.folder / "out", "--timeout", "10m")
-    start_with(w, new, [w.nodes[1]]), w.kill(first), start_with(w, new, [first, *workers])
+    start_with(w, new, [w.nodes[1]])
+    w.kill(first)
+    start_with(w, new, [first, *workers])
     waiting(w.nodes[:2])
     start_with(w, new, [w.nodes[2]])
     w.expect("D224", "the status of a `submit --out` that began meanwhile", command.end(240), 0)
