@@ -152,7 +152,7 @@ def quicker_holder(w: World, quick: str = "", harmed: bool = False) -> None:
     def harm(stop: Event) -> None:
         rng = random.Random(w.seed)
         while not stop.wait(rng.uniform(3, 8)):
-            (w.kill if rng.random() < 0.5 else w.wipe)(other)
+            w.kill(other) if rng.random() < 0.5 else w.wipe(other)
             w.start(other)
 
     prepare(w, bucket=False)
@@ -220,7 +220,7 @@ def uneven_fleet(w: World, colluders: bool = False) -> None:
                 mend(worker)
         return play
 
-    faults: list[tuple[Callable[[Process], None], Callable[[Process], None]]] = [
+    faults: list[tuple[Callable[[Process], object], Callable[[Process], object]]] = [
         (w.kill, w.start), (w.wipe, w.start), (lambda worker: terminate(w, worker, 2), w.start), (w.pause, w.resume),
         (lambda worker: w.cut([worker], w.nodes), lambda worker: w.cut([worker], w.nodes, "del"))]
     honest = [w.worker(f"honest-{n}", "slow:factor=3" * (n == 0), drop=0.05 * (n % 2), flags=["--grace", "2s"]) for n in range(4)]
