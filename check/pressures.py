@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from threading import Event
 
-from bulk import prepare
+from bulk import new_input, prepare
 from cluster import Process
 from jobs import MODELS
 from lost import Line, expect_clean, kill_leader, terminate
@@ -234,6 +234,45 @@ def uneven_fleet(w: World, colluders: bool = False) -> None:
             w.submit(f"b{n}", [ocean(w.rng.getrandbits(30), w.rng.choice([20_000, 60_000, 400_000])) for _ in range(14)], "--run-time", declared)
             w.take(f"b{n}", 45)
     w.finish(300, 120)
+
+
+@trial(on_request=True)
+def offers(w: World) -> None:
+    """A worker has fetched the input of a job that it has not been granted. Just then it is lost, frozen or restarted, or the leader dies."""
+    def offered() -> tuple[Process, str] | None:
+        for worker in workers:
+            for path in large_files(worker.data / "inputs", size) if worker.child else []:
+                with contextlib.suppress(FileNotFoundError):
+                    name = f"j{(path.stat().st_size - size) >> 17}"  # each has a size of its own
+                    if len(path.name) == 64 and name in names and (worker, name) not in seen:
+                        seen.add((worker, name))
+                        if all(a["worker"] != worker.name for a in w.insist("job", "night", name, "--json")["lines"][0]["attempts"]):
+                            return worker, name
+        return None
+
+    size, names = 5 << 20, [f"j{n}" for n in range(16)]
+    seen: set[tuple[Process, str]] = set()
+    add(w, "swell", [], 1, 8, 0, 100)
+    workers = [w.worker(f"honest-{n}", "slow:factor=6") for n in range(5)]
+    w.worker("cheat", f"lie:rate=1,seed={w.seed}")
+    w.online()
+    w.submit("night", [{**job(w, "swell", 8, 0, 300), "files": [{"name": "own", "path": new_input(w, "night", name, size + (n << 17))}]} for n, name in enumerate(names)])
+    for how in ("lost", "leader", "frozen", "restarted"):
+        worker, name = until("an offer", offered, 150)
+        if how == "lost":
+            w.wipe(worker)
+        elif how == "leader":
+            kill_leader(w)
+        elif how == "frozen":
+            w.pause(worker)
+            time.sleep(15)
+            w.resume(worker)
+        else:
+            w.kill(worker), w.start(worker)
+        w.record.add("offered", worker=worker.name, job=name, then=how)
+    w.expect("D228", "the status of `wait`", w.wait("night", 500)["status"], 0)
+    expect_clean(w, "D228", *(worker.name for worker in workers))
+    w.finish()
 
 
 @trial(on_request=True)

@@ -1,4 +1,5 @@
-/* swell SEED MIB MORE DAYS: it takes MIB, and from a third of its DAYS until two thirds as much MORE. Its log depends on every word of both. */
+/* swell SEED MIB MORE DAYS: it takes MIB, and from a third of its DAYS until two thirds as much MORE. Its log depends on every word of both,
+ * and on the start of the file `own`, if there is one. */
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -14,7 +15,9 @@ int main(int argc, char **argv) {
 		return 2;
 	long words = atol(argv[2]) << 17, more = atol(argv[3]) << 17, days = atol(argv[4]);
 	uint64_t x = atol(argv[1]), *field = calloc(words, 8), *late = NULL;
-	FILE *log = fopen("log", "w");
+	FILE *log = fopen("log", "w"), *own = fopen("own", "r");
+	if (own && !fread(field, 8, words, own))
+		return 1;
 	for (long day = 0; day < days; day++) {
 		if (day == days / 3 && more)
 			late = calloc(more, 8);
