@@ -250,13 +250,16 @@ def offers(w: World) -> None:
                             return worker, name
         return None
 
-    size, names = 5 << 20, [f"j{n}" for n in range(16)]
+    size, names = 5 << 20, [f"j{n}" for n in range(20)]
     seen: set[tuple[Process, str]] = set()
     add(w, "swell", [], 1, 8, 0, 100)
     workers = [w.worker(f"honest-{n}", "slow:factor=6") for n in range(5)]
     w.worker("cheat", f"lie:rate=1,seed={w.seed}")
     w.online()
     w.submit("night", [{**job(w, "swell", 8, 0, 300), "files": [{"name": "own", "path": new_input(w, "night", name, size + (n << 17))}]} for n, name in enumerate(names)])
+    until("each has been granted a job", lambda: {worker.name for worker in workers} <= {a["worker"] for a in all_attempts(w)}, 120)
+    while offered():  # those are the inputs of admission tests
+        pass
     for how in ("lost", "leader", "frozen", "restarted"):
         worker, name = until("an offer", offered, 150)
         if how == "lost":
