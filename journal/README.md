@@ -61,8 +61,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [One deadline for each run, and a late run goes on](deadlines.md) | 50 short jobs behind a large batch took 5.9 s, against 17. |
 | [A leg is a job](legs.md) | Five-day runs on 100 simulated slots have a ratio of 1.055. |
 | [Treat a job that cannot afford a mishap as one of the last](critical-jobs.md) | A tenth of the large night takes 1.32 to 1.38 times the ideal, where it did not end in 2.36. |
-| [Tell a machine's speed from a job's length](learning-lengths.md) | With the next, a simulated fleet of unlike speeds takes 1.46 times its limit, against 1.79. |
-| [Give an idle trusted machine the job that would end last](spare-trusted-slots.md) | The simulated night with thin uplinks takes 1.73 times its limit, against 2.15. |
+| [Tell a machine's speed from a job's length](learning-lengths.md) | With the next, a simulated fleet of unlike speeds takes 1.51 times its limit, against 1.81. |
+| [Give an idle trusted machine the job that would end last](spare-trusted-slots.md) | The simulated night with thin uplinks takes 1.74 times its limit, against 2.33 without it. |
 | [Offer the next job, and grant it later](offers.md) | A simulated batch with large inputs has a ratio of 1.12, against 1.31. |
 | [Keep the parties that are beyond doubt for first runs](starters-beyond-doubt.md) | With most parties in doubt, 94 jobs of 300 need a third run, against 140. |
 | [Finish a lost run, and do not repeat it](finishing.md) | A lost run costs the trusted workers half as much. |
