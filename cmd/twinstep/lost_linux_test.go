@@ -240,8 +240,11 @@ func TestALostRunIsReplayedIfItsFinisherFlipsABit(t *testing.T) {
 	l.twinstep("workers", "drain", config.PoolName(1))
 	first := l.join("north", "")
 	l.begin()
+	l.awaitStep(first, 1)
+	// In a fleet that is mostly rented, a trusted worker waits for the finish. In any other it replays the job at once.
+	l.hire("south", "")
+	l.twinstep("owner", "add", "south", "--slots", "1000", "--interchangeable")
 	l.lose(first)
-	l.join("south", "")
 	l.awaitJob("a finish", func(story *pb.GetJobResponse) bool { return len(story.Job.Attempts) == 3 })
 	l.twinstep("workers", "reinstate", config.PoolName(1))
 	l.expect("north is lost, south runs, faulty fails to finish, node replays")
