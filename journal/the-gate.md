@@ -57,3 +57,20 @@ The sum is just under the 38,400 s of twenty minutes, so packing alone can hardl
 
 - That search and the simulated attacks each have a long serial part, which gets only idle time for the first 1,000 s. They should be cut into steps, or have cores of their own.
 - The planted bugs take 4,057 s, much of it to compile the ledger once for each. One build with a switch for each bug would save that.
+
+## A second pass
+
+The next change sent to the gate passed it, and then failed it, by [a test whose chance was drawn once for each process](bugs/b3-gate-3-timeline-began-at-a-reading.md). So we now repeat a new test in many processes, and not only with `-count`.
+
+| change | gain | price |
+| --- | --- | --- |
+| A planted bug is built once, and its search is stopped at the first finding. The simulator stops at its first failing seed. | 4,057 s of the processor fell to 2,935. | The log no longer says how many seeds would find a bug. |
+| The matrix of cheats has nine parts for each length, longest first. | Its end uses 17 cores, where it used one. It still takes 5,016 s. | The orders of moves are drawn anew. |
+| The tests of the ledger, the referee and traces run once, thoroughly, and not again in `rules`. | `rules` fell from 869 s to 447. | Our first form lost the failing programs at 28 of 33 lengths. An independent reading found that, and they are back. |
+
+We had guessed that compiling was most of a planted bug's cost. It was the searches, which ran to their end after they had found it. A profile of the matrix is flat: the ledger has 28%, the auditor 21%, and the players most of the rest.
+
+On fb793558 the steps took 34,400 s of the processor, with the tests of generated code, memory and offers added. That run had other load beside it, and took 1,690 s. **So the target is still missed.**
+The steps with timeouts alone end after about 1,280 s. The commands' tests and scripts take 9,900 s of the processor, over half of it under the race detector, and they come next.
+
+A run on cores that other work filled showed [a fault of the game](bugs/b3-react-1-a-convicts-party-was-drawn-beside-its-dispute.md) and two races in tests. But it took over 1,600 s for the steps with timeouts alone, and three tests waited two minutes in vain. They passed when the cores were free.
