@@ -74,12 +74,11 @@ func fellShort(job *Job, a *Attempt) bool {
 	return !UnderWay(a) && (!Stands(job, a) || Unresponsive(a))
 }
 
-// Failures counts, for each party, its runs of a job that fell short, and its lapsed draws. A convict's root counts while
-// it is still in dispute, since the other root may be checked meanwhile.
-func (g Game) Failures() map[string]int {
-	job, times := g.Job, map[string]int{}
+// Failures counts, for each party, its runs of a job that fell short, and its lapsed draws.
+func Failures(job *Job) map[string]int {
+	times := map[string]int{}
 	for _, a := range job.Attempts {
-		if fellShort(job, a) || DisputeOf(job, a) != nil && !g.Vouches(a) {
+		if fellShort(job, a) {
 			times[a.Party]++
 		}
 	}

@@ -157,10 +157,8 @@ func (g Game) runsToAgree(vouchers []*Attempt) (lacking int, enough bool) {
 	switch bothAtOnce := g.bothAtOnce(); {
 	case bothAtOnce && len(vouchers) == 0:
 		return 2, false
-	// The referee is about to say which root is worth checking. That is no question if only one has a voucher, as when the
-	// other's worker has been convicted elsewhere. The other still blocks acceptance until it is refuted.
-	case !bothAtOnce && slices.ContainsFunc(vouchers, func(a *Attempt) bool { return Differ(a, vouchers[0]) }) && Busy(job):
-		return 0, false
+	case !bothAtOnce && len(vouchers) > 0 && Opposed(job, vouchers[0]) && Busy(job):
+		return 0, false // the referee is about to say which root is worth checking
 	case replayInQuestion(job):
 		return 0, false
 	}

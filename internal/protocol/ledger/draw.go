@@ -119,7 +119,7 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 // appendSetbacks adds a move for each party that goes behind the others in a job's draw, or is left out of it.
 func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *Ranking) []draw.Move {
 	const moreThanAnyFailures = 1 << 20
-	tiers := l.gameOf(job).Failures()
+	tiers := game.Failures(job)
 	if job.Result != nil {
 		for _, p := range ranking.lastForRecalls() {
 			tiers[p.Name] += moreThanAnyFailures
