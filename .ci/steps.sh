@@ -80,6 +80,10 @@ log_under_faults() { TWINSTEP_THOROUGH=1 go test -count=1 -run 'ConfirmedWritesS
 # a node's. Leave out no package that uses package sync: the detector then reports races that are none. See journal/the-gate.md.
 unwatched=-gcflags=./internal/sandbox/builtin/ocean=-race=false
 
+# Its one command packs and loads all libraries of cdo, which takes over two minutes beside a lane full of other tests.
+with_cdo=TestAScriptNeedsNoFlagForTheProgramsThatItsTrialNeverReaches
+script_with_cdo() { go test -count=1 -run "^$with_cdo\$" ./cmd/twinstep; }
+
 # Most tests of cmd/twinstep wait for a cluster, one after another, so they are dealt out to several processes.
 # deal_commands PATTERN [FLAG...] runs those whose names match. With six processes on eight cores, some tests time out.
 deal_commands() {
@@ -89,7 +93,7 @@ deal_commands() {
 	chmod 755 "${tests%/*}" # some tests act as another user
 	go test "$@" -c -o "$tests" ./cmd/twinstep
 	cd cmd/twinstep || return
-	names=$("$tests" -test.list "$pattern" | grep -E '^(Test|Fuzz|Example)' | grep -vx TestScripts)
+	names=$("$tests" -test.list "$pattern" | grep -E '^(Test|Fuzz|Example)' | grep -vxE "TestScripts|${except:-}")
 	for ((hand = 0; hand < hands; hand++)); do
 		"$tests" ${CI_LOGS:+-test.v} -test.paniconexit0 -test.timeout 80m -test.run "^($(sed -n "$((hand + 1))~${hands}p" <<<"$names" | paste -sd'|'))\$" -test.skip KnownBug >"$tests.$hand" 2>&1 &
 		dealt+=($!)
@@ -100,7 +104,7 @@ deal_commands() {
 }
 
 # Tests' names are sentences, so over half of them begin with "A".
-commands_from_a() { deal_commands '^TestA'; }
+commands_from_a() { except=$with_cdo deal_commands '^TestA'; }
 other_commands() { deal_commands '^(Test[^A]|Fuzz|Example)'; }
 
 # The shell sessions at a lab's desk would take a quarter of the whole run under the detector. Here it watches those of

@@ -31,6 +31,11 @@ It takes `thin_uplinks` from 2.71 to 2.52, `few_runs` from 2.24 to 2.20 and `lat
 
 That attempt missed [a fault that `drill disputes` then found](bugs/b3-react-1-a-convicts-party-was-drawn-beside-its-dispute.md): the convict's own party could win the draw. The figures above are from before that fix.
 
+**We then took the rule back,** with that fix. Its last form is in d133d10b. With it, `drill storm` abandoned the dispute of a worker that was answering in 2 of 9 runs.
+In the one story that we have, the cheats' owner got two more runs of the job within four seconds, while a lost message held up the first dispute. That dispute then had to give way (`game.Obstructs`), and its liar was named only after one more run.
+No result or verdict was wrong. Without the rule, 12 runs in a row passed. That does not prove that the drill can never fail so.
+The rule could come back for draws that cannot fall on the convict's party. Until then its gain is lost, and the timings of the hard nights on fb793558 still include it.
+
 ## What did not pay
 
 The commit "Keep the reactions that lost" has the code of all these, as a patch. Each figure is the change in the mean, on top of [the quicker link](quicker-link.md) and the rule above.

@@ -74,3 +74,4 @@ On fb793558 the steps took 34,400 s of the processor, with the tests of generate
 The steps with timeouts alone end after about 1,280 s. The commands' tests and scripts take 9,900 s of the processor, over half of it under the race detector, and they come next.
 
 A run on cores that other work filled showed [a fault of the game](bugs/b3-react-1-a-convicts-party-was-drawn-beside-its-dispute.md) and two races in tests. But it took over 1,600 s for the steps with timeouts alone, and three tests waited two minutes in vain. They passed when the cores were free.
+One of them, whose command packs all libraries of cdo, failed so again with nothing beside the gate. It takes 138 s in its lane, and 36 s with a few cores, so it has a step of its own. We did not measure whether it has become slower.

@@ -16,6 +16,7 @@ and then lie again or have nobody left to run it. The drill's long timeouts keep
 ## Fix
 
 A root in dispute whose worker may not vouch now counts against its party's rank, as it will after the verdict. No weight changes, so nor do the odds.
+The check beside a dispute was [later taken back](../quick-reactions.md#check-a-root-beside-its-dispute-with-a-convict), and this fix and its test with it.
 
 ## Test
 
