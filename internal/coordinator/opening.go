@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -144,7 +145,7 @@ func (n *node) workersPresent(ctx context.Context) (some, all bool) {
 	missing := false
 	n.record.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		for id := uint32(1); l.Worker(id) != nil && !(some && missing); id++ {
-			if w := l.Worker(id); w.Owner != ledger.Referee && !w.Removed && !w.Revoked() {
+			if w := l.Worker(id); w.Owner != game.Referee && !w.Removed && !w.Revoked() {
 				_, here := present[id]
 				some, missing = some || here, missing || !here
 			}

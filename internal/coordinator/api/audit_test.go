@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -49,7 +50,7 @@ func TestAnAuditStaysOpenWhileALostStartIsComputedAgain(t *testing.T) {
 	const legs, stepsPerLeg = 23, 9 // so it keeps the starts of legs 5, 9 and so on
 	table := NewTable(func(err error) { t.Fatal(err) })
 	table.StartBytes = 1 << 20
-	north, south, pool := table.Seat("north", "n", Player{}), table.Seat("south", "s", Player{}), table.Seat(ledger.Referee, "pool", Player{})
+	north, south, pool := table.Seat("north", "n", Player{}), table.Seat("south", "s", Player{}), table.Seat(game.Referee, "pool", Player{})
 	give := func(job ledger.JobID, workers ...uint32) {
 		for _, id := range workers {
 			table.Do(table.Grant(job, id))

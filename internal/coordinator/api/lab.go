@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
@@ -168,7 +169,7 @@ func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResp
 			return apierror.Precondition("the output of leg %d of %s is withheld, because a replay has come to another state by then; ask for the job's own output", req.Leg, job.Name)
 		case b.DroppedMs != 0:
 			return errDropped("outputs", b)
-		case ledger.IsEarlierLeg(job) && content.IsBlob(job.Result.Output) && ledger.ReadBlob(r, job.Result.Output.Sha256) == nil:
+		case game.IsEarlierLeg(job) && content.IsBlob(job.Result.Output) && ledger.ReadBlob(r, job.Result.Output.Sha256) == nil:
 			return apierror.Precondition("the output of leg %d of %s is no longer kept; that of its last accepted leg is", req.Leg, job.Name)
 		default:
 			job.Result.Output.Inline = ledger.ReadOutput(r, job)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
@@ -52,7 +53,7 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 	var resp pb.ListWorkersResponse
 	err = s.Ledger.Browse(func(r ledger.Reader) error {
 		resp.NextPage = fillPage(ledger.ReadWorkers(r, req.Page), func(record *ledgerpb.Worker) int {
-			if record.Owner == ledger.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
+			if record.Owner == game.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
 				return 0 // the coordinators' own pool is no part of the fleet, until it needs seeing to
 			}
 			if record.Removed && !req.IncludeRemoved || !seesOwner(ctx, record.Owner) {

@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -216,7 +217,7 @@ func (s Lab) keepRefereedBuilds(p *pb.Program) (err error) {
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		for node := 1; node <= len(s.Config.Nodes) && err == nil; node++ {
 			platforms := []string{bundle.Wasm}
-			pool := l.WorkerNamed(ledger.Referee, config.PoolName(node))
+			pool := l.WorkerNamed(game.Referee, config.PoolName(node))
 			if node == s.Config.Node {
 				platforms = s.Config.Programs.Platforms()
 			} else if pool != nil {

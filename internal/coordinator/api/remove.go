@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -37,7 +38,7 @@ func chooseGone(l *ledger.Ledger, req *pb.RemoveWorkersRequest, present map[uint
 	if err != nil || w.Removed {
 		return nil, err
 	}
-	if w.Owner == ledger.Referee {
+	if w.Owner == game.Referee {
 		return nil, apierror.Precondition("%s is part of a coordinator", w.Name)
 	}
 	if _, online := present[w.Id]; online {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/usable"
 	"github.com/twinstep/twinstep/internal/testbed/known"
@@ -37,7 +38,7 @@ func chainOnAnUnrepeatedOutput() *Table {
 	monday.Spec.Bundle = &pb.Bundle{Platforms: []string{Platform}}
 	table.Store["j\x00\x00\x00\x01\x00\x00\x00\x00"], _ = proto.Marshal(monday)
 	table.Do(Command(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}}))
-	run(1, table.Seat(ledger.Referee, "pool", Player{Kind: Lie, Step: 200}))
+	run(1, table.Seat(game.Referee, "pool", Player{Kind: Lie, Step: 200}))
 	return table
 }
 

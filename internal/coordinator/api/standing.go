@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -37,7 +38,7 @@ func findWorker(l *ledger.Ledger, name string) (found *ledger.Worker, err error)
 }
 
 func checkOwner(l *ledger.Ledger, name string) error {
-	if l.Owner(name) == nil || name == ledger.Referee {
+	if l.Owner(name) == nil || name == game.Referee {
 		return apierror.NotFound("there is no owner %q", name)
 	}
 	return nil
@@ -112,7 +113,7 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 	s.Ledger.ViewInParts(func(l *ledger.Ledger, r ledger.Reader, pause func()) {
 		listed := map[string]*pb.OwnerStatus{}
 		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *ledgerpb.Owner) int {
-			if owner.Name != ledger.Referee && seesOwner(ctx, owner.Name) {
+			if owner.Name != game.Referee && seesOwner(ctx, owner.Name) {
 				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner, l.Party(owner.Party).Party)}
 				resp.Owners = append(resp.Owners, listed[owner.Name])
 			}

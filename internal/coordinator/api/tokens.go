@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -67,8 +68,8 @@ func checkHolder(kind, name string) error {
 	if err := identity.CheckName(kind, name); err != nil {
 		return apierror.Invalid("%w", err)
 	}
-	if name == ledger.Referee {
-		return apierror.Invalid("the name %q is kept for trusted replays", ledger.Referee)
+	if name == game.Referee {
+		return apierror.Invalid("the name %q is kept for trusted replays", game.Referee)
 	}
 	return nil
 }

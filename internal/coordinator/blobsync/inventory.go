@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -70,7 +71,7 @@ func (d *Syncer) tidy(ctx context.Context) bool {
 // and a blob that does not fit may be one, or may fit then.
 func (d *Syncer) keepsForOpenJobs() (keeps bool) {
 	d.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
-		own := l.WorkerNamed(ledger.Referee, config.PoolName(int(d.node)))
+		own := l.WorkerNamed(game.Referee, config.PoolName(int(d.node)))
 		keeps = own != nil && len(own.Held) > 0
 	})
 	_ = d.ledger.Browse(func(r ledger.Reader) error {

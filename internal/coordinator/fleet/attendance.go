@@ -3,7 +3,7 @@ package fleet
 import (
 	"sync"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 )
 
 // An attendance is the workers connected to this node, each by its latest stream.
@@ -23,7 +23,7 @@ func (r *attendance) join(a *attendee) {
 		earlier.end(errTwin)
 	}
 	r.byID[a.worker] = a
-	if a.peer.Owner == ledger.Referee {
+	if a.peer.Owner == game.Referee {
 		r.pool = a.worker
 	}
 }

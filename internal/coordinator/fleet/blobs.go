@@ -80,7 +80,7 @@ func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
 			}
 			if game.Awaited(h.Attempt) && q.creditBytes() > 0 {
 				owed, wanted = append(owed, q), true
-			} else if h.WantsHint() {
+			} else if game.WantsHint(h.Job, h.Attempt) {
 				owed = append(owed, nextHintOf(h))
 			}
 		}
@@ -129,7 +129,7 @@ func (f *Fleet) MustSend(uploader string, d blob.Digest) bool {
 // startsFrom reports whether a blob is the start of a leg that a worker holds. It may read that, so it need not send the pieces that the leg has left alone.
 func (f *Fleet) startsFrom(worker uint32, d blob.Digest) (starts bool) {
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
-		starts = slices.ContainsFunc(l.Worker(worker).Held, func(h ledger.Held) bool { return bytes.Equal(ledger.RunSpec(h.Job).Leg.GetStart().GetSha256(), d[:]) })
+		starts = slices.ContainsFunc(l.Worker(worker).Held, func(h ledger.Held) bool { return bytes.Equal(game.RunSpec(h.Job).Leg.GetStart().GetSha256(), d[:]) })
 	})
 	return starts
 }
@@ -159,7 +159,7 @@ func workerOf(uploader string) (id uint32, isWorker bool) {
 
 // hasSentBlobsOf reports whether the worker has uploaded every blob that its answer names, but for those that the other side has.
 func (a *attendee) hasSentBlobsOf(answer nodeside.Answer) bool {
-	if a.peer.Owner == ledger.Referee {
+	if a.peer.Owner == game.Referee {
 		return true // the node's own pool writes straight to the store
 	}
 	return !slices.ContainsFunc(answer.Blobs(), func(c *pb.Content) bool {

@@ -42,7 +42,7 @@ func (a *attendee) noteOutages(l *ledger.Ledger) {
 		now.since = before.since
 	}
 	a.heldUp.Store(now)
-	if time.Since(now.since) > moveOnAfter && len(a.fleet.cfg.Nodes) > 1 && a.peer.Owner != ledger.Referee {
+	if time.Since(now.since) > moveOnAfter && len(a.fleet.cfg.Nodes) > 1 && a.peer.Owner != game.Referee {
 		a.dismiss()
 	}
 }

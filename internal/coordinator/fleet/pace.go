@@ -9,7 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 )
 
 // A large fleet can overload a node, and whatever it then does in a hurry adds to the load. So a node tells its workers
@@ -81,7 +81,7 @@ func (f *Fleet) Shed(count int) {
 		}
 		f.attendees.each(func(a *attendee) {
 			beat := a.heartbeat.Load()
-			if spared := len(beat.GetAnswering()) > 0 || a.peer.Owner == ledger.Referee; count > 0 && !spared && len(beat.GetProgress()) > 0 == running {
+			if spared := len(beat.GetAnswering()) > 0 || a.peer.Owner == game.Referee; count > 0 && !spared && len(beat.GetProgress()) > 0 == running {
 				a.dismissWithin(pace, errShed)
 				count--
 			}

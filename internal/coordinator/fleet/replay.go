@@ -15,7 +15,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/storage/piece"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/worker"
@@ -38,7 +38,7 @@ func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
 	if err != nil {
 		return err
 	}
-	up := &inProcess{fleet: f, blobs: blobs, peer: identity.Peer{Owner: ledger.Referee, Name: config.PoolName(f.cfg.Node), Key: public}}
+	up := &inProcess{fleet: f, blobs: blobs, peer: identity.Peer{Owner: game.Referee, Name: config.PoolName(f.cfg.Node), Key: public}}
 	defer up.streams.Wait()
 	noJail := f.cfg.Programs.NoJail()
 	if up.peer.Certificate = f.enrolPool(ctx, up.peer.Name, public); up.peer.Certificate == nil {
@@ -75,7 +75,7 @@ func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
 func (f *Fleet) enrolPool(ctx context.Context, name string, key ed25519.PublicKey) (certificate []byte) {
 	for certificate == nil && notify.Sleep(ctx, 100*time.Millisecond) {
 		if f.ledger.Status().State != replica.Recovering {
-			certificate, _ = f.enrol(ctx, &ledgerpb.Enrol{Owner: ledger.Referee, Name: name, Key: key, Platforms: f.cfg.Programs.Platforms()})
+			certificate, _ = f.enrol(ctx, &ledgerpb.Enrol{Owner: game.Referee, Name: name, Key: key, Platforms: f.cfg.Programs.Platforms()})
 		}
 	}
 	return certificate

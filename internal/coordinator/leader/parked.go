@@ -5,6 +5,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -64,7 +65,7 @@ func whatIsLost(state *ledger.Ledger, r ledger.Reader, spec *pb.Spec) (what stri
 		switch _, source := ledger.ReadSource(r, m); {
 		case source == nil:
 			return fmt.Sprintf("its input %q%s", m.Name, upload), false
-		case !ledger.Recalled(source):
+		case !game.Recalled(source):
 			return fmt.Sprintf("the output of %s, which is lost and cannot be computed again, since its own inputs are lost or dropped", m.OutputOf), false
 		}
 		what = fmt.Sprintf("the output of %s, which is lost and is being computed again", m.OutputOf)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/storage/replica"
@@ -127,7 +128,7 @@ func (g gauges) collectFleet(s series) {
 		for _, w := range l.Workers() {
 			pause()
 			faults, drifts = faults+float64(w.Faults), drifts+float64(w.Drifts)
-			if state := w.Standing().State; !w.Removed && (state != roster.Active || w.Owner != ledger.Referee) {
+			if state := w.Standing().State; !w.Removed && (state != roster.Active || w.Owner != game.Referee) {
 				standings[state]++
 			}
 		}
@@ -148,7 +149,7 @@ func (g gauges) collectLeader(s series) {
 	g.Ledger.ViewInParts(func(l *ledger.Ledger, _ ledger.Reader, pause func()) {
 		for id, n := range present {
 			pause()
-			if w := l.Worker(id); w != nil && w.Owner != ledger.Referee && l.MayWork(w) {
+			if w := l.Worker(id); w != nil && w.Owner != game.Referee && l.MayWork(w) {
 				slots, parties[w.Party()] = slots+float64(n), true
 			}
 		}

@@ -182,7 +182,7 @@ func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 		// The output follows from the root, so only one of its holders is asked for it.
 		delivered := func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(game.RootOf(a), game.RootOf(b)) }
 		agrees := game.HoldsAccepted(job, a) || slices.ContainsFunc(job.Attempts, delivered)
-		return a.Owner == ledger.Referee && agrees && trust.BearsOut(ledger.ReadWorker(r, a.Worker), job, a)
+		return a.Owner == game.Referee && agrees && trust.BearsOut(ledger.ReadWorker(r, a.Worker), job, a)
 	})
 }
 

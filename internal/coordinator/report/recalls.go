@@ -162,7 +162,7 @@ func lostOutputs(r ledger.Reader) map[uint32]map[uint32]bool {
 	batches := map[uint32]map[uint32]bool{}
 	for _, digest := range ledger.ReadLost(r) {
 		for _, id := range ledger.ReadProducers(r, digest) {
-			if ledger.Alarmed(r, id) || ledger.IsEarlierLeg(ledger.ReadJob(r, id)) {
+			if ledger.Alarmed(r, id) || game.IsEarlierLeg(ledger.ReadJob(r, id)) {
 				continue
 			}
 			if batches[id.Batch] == nil {

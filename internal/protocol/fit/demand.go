@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -132,7 +133,7 @@ func (j Job) isNoSmallerThan(other Job) bool {
 }
 
 func isLeft(l *ledger.Ledger, job *ledgerpb.Job) bool {
-	return job != nil && ledger.Undecided(job) && !l.Parked(job.Spec)
+	return job != nil && game.Undecided(job) && !l.Parked(job.Spec)
 }
 
 // goOn returns what is left of its budget. It overspends until it has one job, or the batch would seem to need no worker.

@@ -19,15 +19,15 @@ import (
 // match it. That refutes a root but names no step, so it is never a verdict. A prefix
 // is always judged in this way.
 
-// Witness returns the witness to call and its question, if two roots stand that no dispute can tell apart.
+// witness returns the witness to call and its question, if two roots stand that no dispute can tell apart.
 // With no witness to call, the job needs another run, as it does in any dispute.
-func (g Game) Witness() (*Attempt, *pb.Question) {
+func (g Game) witness() (*Attempt, *pb.Question) {
 	if has(g.Job, func(a *Attempt) bool { return a.Purpose == Witnessing && Is(a, Asked) }) {
 		return nil, nil
 	}
 	heirsLast := func(a, b *Attempt) int { return cmp.Compare(a.Inherits, b.Inherits) } // they may have to run again from step 0
 	for _, witness := range slices.SortedStableFunc(slices.Values(g.Job.Attempts), heirsLast) {
-		if !Stands(g.Job, witness) || Unresponsive(witness) || engaged(witness) {
+		if !Stands(g.Job, witness) || unresponsive(witness) || engaged(witness) {
 			continue
 		}
 		for _, a := range g.Job.Attempts {
@@ -55,22 +55,22 @@ func (g Game) beyondDispute(a, witness *Attempt) bool {
 	if HoldsAccepted(job, a) {
 		return a.Refuted == nil
 	}
-	return PrefixStands(a) || Stands(job, a) && !g.MayDispute(a, witness) || Stands(job, a) && (Unresponsive(a) || haveMet(job, a, witness))
+	return prefixStands(a) || Stands(job, a) && !g.mayDispute(a, witness) || Stands(job, a) && (unresponsive(a) || haveMet(job, a, witness))
 }
 
-// Overruled reports whether only a trusted replay speaks against an attempt.
-func Overruled(job *Job, a *Attempt) bool { return Committed(a) && !Refuted(a) && !Stands(job, a) }
+// overruled reports whether only a trusted replay speaks against an attempt.
+func overruled(job *Job, a *Attempt) bool { return Committed(a) && !Refuted(a) && !Stands(job, a) }
 
-// WitnessOfOverruled returns the question that must be answered before these vouchers' root is accepted, or nil. The
+// witnessOfOverruled returns the question that must be answered before these vouchers' root is accepted, or nil. The
 // replay that overrules a root may share a drift or a fault with the other vouchers, so one of them is first the witness
 // against that root. This needs no answer from the other side, which therefore cannot hold the job up. A prefix that
 // differs is judged first too, and so is an objection. The witness is nil if none can be called now.
-func (g Game) WitnessOfOverruled(vouchers []*Attempt) (*Attempt, *pb.Question) {
+func (g Game) witnessOfOverruled(vouchers []*Attempt) (*Attempt, *pb.Question) {
 	section, ok := g.sectionAgainst(vouchers[0])
 	if !ok {
 		return nil, nil
 	}
-	witnesses := slices.DeleteFunc(slices.Clone(vouchers), Unresponsive)
+	witnesses := slices.DeleteFunc(slices.Clone(vouchers), unresponsive)
 	if replay := find(witnesses, Trusted); replay != nil {
 		witnesses = []*Attempt{replay}
 	}
@@ -82,7 +82,7 @@ func (g Game) WitnessOfOverruled(vouchers []*Attempt) (*Attempt, *pb.Question) {
 
 func (g Game) sectionAgainst(voucher *Attempt) (trace.Span, bool) {
 	for _, a := range g.Job.Attempts {
-		if Overruled(g.Job, a) || PrefixStands(a) {
+		if overruled(g.Job, a) || prefixStands(a) {
 			if section, ok := g.firstDifference(a, voucher); ok {
 				return section, true
 			}
@@ -91,14 +91,14 @@ func (g Game) sectionAgainst(voucher *Attempt) (trace.Span, bool) {
 	return g.objectedSection(voucher)
 }
 
-// RefutedBy takes the true hash of the section that a witness was asked about, and yields the attempts that it refutes,
+// refutedBy takes the true hash of the section that a witness was asked about, and yields the attempts that it refutes,
 // with that section's steps. They agree with the witness up to the section, so the referee began from their own
 // state, and they have a different hash for the section itself. The witness may be one of them.
-func (g Game) RefutedBy(witness *Attempt, hash []byte) iter.Seq2[*Attempt, *pb.Steps] {
+func (g Game) refutedBy(witness *Attempt, hash []byte) iter.Seq2[*Attempt, *pb.Steps] {
 	section, opened := askedSection(witness), g.hashes(witness)
 	return func(yield func(*Attempt, *pb.Steps) bool) {
 		for _, a := range g.Job.Attempts {
-			if Refutable(g.Job, a) && g.failsSection(g.hashes(a), section, opened, hash) && !yield(a, stepsOf(section)) {
+			if refutable(g.Job, a) && g.failsSection(g.hashes(a), section, opened, hash) && !yield(a, stepsOf(section)) {
 				return
 			}
 		}
@@ -115,19 +115,19 @@ func askedSection(witness *Attempt) trace.Span {
 	return trace.Span{First: witness.Question.FirstState, Last: witness.Question.LastState}
 }
 
-// Refutable reports whether refuting a's root would add anything to what is known.
-func Refutable(job *Job, a *Attempt) bool {
+// refutable reports whether refuting a's root would add anything to what is known.
+func refutable(job *Job, a *Attempt) bool {
 	return (Committed(a) || Partial(a)) && a.Refuted == nil && (a.Verdict == 0 || HoldsAccepted(job, a))
 }
 
-// RefutedAlike returns an attempt that has the same root as a, or its beginning, and whose steps the referee has refuted, or nil. That
+// refutedAlike returns an attempt that has the same root as a, or its beginning, and whose steps the referee has refuted, or nil. That
 // refutes a too. The next check of the root might not look where the earlier one failed.
-func RefutedAlike(job *Job, a *Attempt) *Attempt {
+func refutedAlike(job *Job, a *Attempt) *Attempt {
 	return find(job.Attempts, func(b *Attempt) bool { return b.Refuted != nil && !Differ(a, b) })
 }
 
-// FailedAsWitness reports whether an attempt differs from the accepted root, and can no longer be asked to prove it.
-func FailedAsWitness(job *Job, a *Attempt) bool {
+// failedAsWitness reports whether an attempt differs from the accepted root, and can no longer be asked to prove it.
+func failedAsWitness(job *Job, a *Attempt) bool {
 	return a.Silent && Stands(job, a) && !HoldsAccepted(job, a)
 }
 
@@ -155,7 +155,7 @@ func (t Turn) dismiss(witness *Attempt) {
 
 // judgeOverruled reports whether a job on which these vouchers agree must wait for a witness, and calls one if it can.
 func (t Turn) judgeOverruled(vouchers []*Attempt) bool {
-	witness, q := t.WitnessOfOverruled(vouchers)
+	witness, q := t.witnessOfOverruled(vouchers)
 	t.callWitness(witness, q)
 	return q != nil
 }
@@ -164,9 +164,9 @@ func (t Turn) judgeOverruled(vouchers []*Attempt) bool {
 func (t Turn) witnessed(witness *Attempt, hash []byte) {
 	job := t.Job
 	t.dismissObjections(witness, hash)
-	for a, steps := range t.RefutedBy(witness, hash) {
+	for a, steps := range t.refutedBy(witness, hash) {
 		// A dispute with the replay will say whether an overruled root was a drift.
-		spared := Unsure(job) || job.Result == nil && Overruled(job, a) && !Unresponsive(a)
+		spared := Unsure(job) || job.Result == nil && overruled(job, a) && !unresponsive(a)
 		if t.refute(a, steps); !spared {
 			t.suspectOfLostRoot(a)
 		}

@@ -30,25 +30,25 @@ func Stands(job *Job, a *Attempt) bool {
 	}
 	return Trusted(a) || !has(job, func(replay *Attempt) bool {
 		// A replay may have flipped a bit. If it cannot be questioned, the other root is the witness against it.
-		return Trusted(replay) && Stands(job, replay) && Differ(a, replay) && (!replay.Silent || HoldsAccepted(job, replay)) && !Objected(job, replay)
+		return Trusted(replay) && Stands(job, replay) && Differ(a, replay) && (!replay.Silent || HoldsAccepted(job, replay)) && !objected(job, replay)
 	})
 }
 
-// PrefixStands reports whether an attempt has only a prefix, and that is not refuted.
-func PrefixStands(a *Attempt) bool { return Partial(a) && !Refuted(a) }
+// prefixStands reports whether an attempt has only a prefix, and that is not refuted.
+func prefixStands(a *Attempt) bool { return Partial(a) && !Refuted(a) }
 
 // Opposed reports whether a root other than a's stands.
 func Opposed(job *Job, a *Attempt) bool {
 	return has(job, func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) })
 }
 
-// Vouches reports whether an attempt counts in favour of its root. A convicted
+// vouches reports whether an attempt counts in favour of its root. A convicted
 // worker's attempt does not, though it still blocks every other root.
-func (g Game) Vouches(a *Attempt) bool { return Stands(g.Job, a) && g.Trust.MayVouch(g.Job, a) }
+func (g Game) vouches(a *Attempt) bool { return Stands(g.Job, a) && g.Trust.MayVouch(g.Job, a) }
 
-// Vouchers returns the attempts that count in favour of their roots.
-func (g Game) Vouchers() []*Attempt {
-	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !g.Vouches(a) })
+// vouchers returns the attempts that count in favour of their roots.
+func (g Game) vouchers() []*Attempt {
+	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !g.vouches(a) })
 }
 
 // Agreement returns the attempts on whose word a job may be accepted, or nil. At least two must agree, and no other
@@ -65,17 +65,17 @@ func (g Game) Agreement() []*Attempt {
 		} else if Differ(first, a) {
 			return nil
 		}
-		if g.Vouches(a) {
+		if g.vouches(a) {
 			vouchers = append(vouchers, a)
 		}
 	}
-	if g.ChecksLacking(vouchers) > 0 || AwaitsReplay(g.Job) || !AllHeard(g.Job, vouchers) {
+	if g.checksLacking(vouchers) > 0 || AwaitsReplay(g.Job) || !allHeard(g.Job, vouchers) {
 		return nil
 	}
 	return vouchers
 }
 
-// ChecksLacking returns how many more draws must end in agreement, before the attempts
+// checksLacking returns how many more draws must end in agreement, before the attempts
 // that vouch for one root are enough to accept it. It is zero or less if none must.
 //
 // A draw counts for the root if it was held to check one of those attempts, and an
@@ -89,10 +89,10 @@ func (g Game) Agreement() []*Attempt {
 // most p / (1 - p), even if no honest party finishes at all.
 //
 // A trusted replay needs no draw, and a batch can do without them at its own risk.
-func (g Game) ChecksLacking(vouchers []*Attempt) int {
+func (g Game) checksLacking(vouchers []*Attempt) int {
 	lacking := 1
 	if g.bothAtOnce() || slices.ContainsFunc(vouchers, Trusted) {
-		if g.Voices(vouchers, (*Attempt).GetParty) >= 2 {
+		if g.voices(vouchers, (*Attempt).GetParty) >= 2 {
 			lacking--
 		}
 		return lacking
@@ -110,8 +110,8 @@ func (g Game) ChecksLacking(vouchers []*Attempt) int {
 	return lacking
 }
 
-// Voices counts the independent parties of some attempts. It skips an attempt for which party returns "".
-func (g Game) Voices(attempts []*Attempt, party func(*Attempt) string) (n int) {
+// voices counts the independent parties of some attempts. It skips an attempt for which party returns "".
+func (g Game) voices(attempts []*Attempt, party func(*Attempt) string) (n int) {
 	for i, a := range attempts {
 		heard := func(b *Attempt) bool { return !g.Trust.Independent(party(a), party(b)) }
 		if party(a) != "" && !slices.ContainsFunc(attempts[:i], heard) {
@@ -129,9 +129,9 @@ func Replayed(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return Trusted(a) && Stands(job, a) })
 }
 
-// Deliverer returns the voucher to ask for the output, or nil if one has been asked already or none is free. If one
+// deliverer returns the voucher to ask for the output, or nil if one has been asked already or none is free. If one
 // of them is a trusted replay, it is asked even while an untrusted worker still owes the output.
-func Deliverer(vouchers []*Attempt) (latest *Attempt) {
+func deliverer(vouchers []*Attempt) (latest *Attempt) {
 	delivering := func(a *Attempt) bool { return a.Purpose == Delivering && Is(a, Asked) }
 	if replay := find(vouchers, func(a *Attempt) bool { return Trusted(a) && (Available(a) || delivering(a)) }); replay != nil {
 		vouchers = []*Attempt{replay}
@@ -148,21 +148,21 @@ func Deliverer(vouchers []*Attempt) (latest *Attempt) {
 	return latest
 }
 
-// Challenged reports whether a root other than the accepted one stands.
-func Challenged(job *Job) bool {
+// challenged reports whether a root other than the accepted one stands.
+func challenged(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return Stands(job, a) && !HoldsAccepted(job, a) })
 }
 
 // Gainsaid is Challenged for prefixes and late roots too. A machine that has left may have been a recall's only sound one.
-func Gainsaid(job *Job) bool { return Challenged(job) || SpokenAgainst(job, CommitmentOf(job.Result)) }
+func Gainsaid(job *Job) bool { return challenged(job) || spokenAgainst(job, CommitmentOf(job.Result)) }
 
-// SpokenAgainst reports whether a prefix stands that a commitment does not begin with, or there is an objection to it.
-func SpokenAgainst(job *Job, c Commitment) bool {
-	return objectionTo(job, c) != nil || has(job, func(a *Attempt) bool { return PrefixStands(a) && !c.Continues(a) })
+// spokenAgainst reports whether a prefix stands that a commitment does not begin with, or there is an objection to it.
+func spokenAgainst(job *Job, c Commitment) bool {
+	return objectionTo(job, c) != nil || has(job, func(a *Attempt) bool { return prefixStands(a) && !c.continues(a) })
 }
 
-// Contradicted reports whether a root that stands has given another output than the accepted one.
-func Contradicted(job *Job) bool {
+// contradicted reports whether a root that stands has given another output than the accepted one.
+func contradicted(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return a.OtherOutput && Stands(job, a) })
 }
 

@@ -31,7 +31,7 @@ func (t Turn) handOn(f *pb.Finding, asAccepted bool) {
 			later = later.nextLeg()
 			later.goAstray()
 		}
-	case t.Host.Lost(StartOf(leg).GetSha256()) && ByOutput(leg): // these bytes will do as well
+	case t.Host.Lost(StartOf(leg).GetSha256()) && byOutput(leg): // these bytes will do as well
 		next.do(Reopen{})
 		next.releaseStart()
 		next.revisit()
@@ -41,7 +41,7 @@ func (t Turn) handOn(f *pb.Finding, asAccepted bool) {
 
 func (t Turn) goAstray() {
 	leg := t.Job
-	if t.do(Reopen{}); !ByOutput(leg) {
+	if t.do(Reopen{}); !byOutput(leg) {
 		t.do(FollowUp{})
 		t.stopComparing()
 	}

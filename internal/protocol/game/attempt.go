@@ -88,11 +88,11 @@ func Awaited(a *Attempt) bool { return Is(a, Asked|Bypassed) }
 // Available reports whether an attempt can be put into a dispute or asked to deliver. It gets at most one verdict.
 func Available(a *Attempt) bool { return Is(a, Ready) && a.Verdict == 0 }
 
-// Callable reports whether an attempt is available, or only waits for the other side of its dispute.
-func Callable(a *Attempt) bool { return Is(a, Ready|Answered) && a.Verdict == 0 }
+// callable reports whether an attempt is available, or only waits for the other side of its dispute.
+func callable(a *Attempt) bool { return Is(a, Ready|Answered) && a.Verdict == 0 }
 
-// Unresponsive reports whether a job has stopped counting on a's answers.
-func Unresponsive(a *Attempt) bool { return Is(a, Bypassed|Silent|Released|Finished) }
+// unresponsive reports whether a job has stopped counting on a's answers.
+func unresponsive(a *Attempt) bool { return Is(a, Bypassed|Silent|Released|Finished) }
 
 // miss notes that a run has passed its deadline. It may be the job's only honest one, so it goes on.
 func miss(a *Attempt) { a.Late = true }

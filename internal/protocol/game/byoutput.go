@@ -20,8 +20,8 @@ import (
 // It gets an alarm if no change of rules can explain that.
 // No other worker's word would do, since a liar in such a recall could not be convicted.
 
-// ByOutput reports whether a job is judged so.
-func ByOutput(job *Job) bool { return Older(job) || job.Astray }
+// byOutput reports whether a job is judged so.
+func byOutput(job *Job) bool { return Older(job) || job.Astray }
 
 // Older reports whether a job has started under other rules than this program's. It has a result then, because an
 // upgrade starts the others again.
@@ -121,7 +121,7 @@ func (t Turn) recheckByOutput() {
 	if hasStaleStart(job) && job.Restarted == nil && t.Review() != 0 && Idle(job) {
 		t.releaseStart() // so the leg before is asked for a new one
 	}
-	job.Unrepeated = job.Unrepeated || !MayReplay(job) || Exhausted(job) && Idle(job)
+	job.Unrepeated = job.Unrepeated || !mayReplay(job) || Exhausted(job) && Idle(job)
 	if unasked(job) && !t.mayYetEnd() {
 		dropReplay(job)
 	}
@@ -137,7 +137,7 @@ func (t Turn) compareOutput(a *Attempt, f *pb.Finding) {
 		t.setAside(a)
 		return
 	}
-	again := Delivered(job, a, f)
+	again := delivered(job, a, f)
 	same := sameOutput(again, job.Result) || Older(job) && sameAcrossRules(again, job.Result)
 	if job.ReplayDiffered = !same && !t.laterLegsDecide(f); job.ReplayDiffered {
 		t.weighOtherOutput(a)
@@ -225,7 +225,7 @@ func (t Turn) setAside(a *Attempt) {
 
 // forgetOutline is for an attempt that is about to count no more for its own root. A drop would not find what came with that.
 func (t Turn) forgetOutline(a *Attempt) {
-	if Count(t.Job.Attempts, CommitmentOf(a).HeldBy) == 1 && !HoldsAccepted(t.Job, a) {
+	if Count(t.Job.Attempts, CommitmentOf(a).heldBy) == 1 && !HoldsAccepted(t.Job, a) {
 		t.do(ForgetOutline{Attempt: a})
 		t.do(ForgetClaims{Attempt: a})
 	}

@@ -34,11 +34,11 @@ func RootOf(a *Attempt) []byte {
 // Key is the same for two commitments only if they are the same.
 func (c Commitment) Key() []byte { return c.root }
 
-// HeldBy reports whether an attempt has made this commitment.
-func (c Commitment) HeldBy(a *Attempt) bool { return Committed(a) && bytes.Equal(RootOf(a), c.root) }
+// heldBy reports whether an attempt has made this commitment.
+func (c Commitment) heldBy(a *Attempt) bool { return Committed(a) && bytes.Equal(RootOf(a), c.root) }
 
-// In reports whether any attempt of a job has made this commitment, in which case the host has its outline.
-func (c Commitment) In(job *Job) bool { return has(job, c.HeldBy) }
+// in reports whether any attempt of a job has made this commitment, in which case the host has its outline.
+func (c Commitment) in(job *Job) bool { return has(job, c.heldBy) }
 
 // Differ reports whether two attempts cannot both be right. A prefix is compared over its own length.
 func Differ(a, b *Attempt) bool {
@@ -46,9 +46,9 @@ func Differ(a, b *Attempt) bool {
 	case Partial(a) && Partial(b):
 		return !PrefixOf(a).Extends(PrefixOf(b)) && !PrefixOf(b).Extends(PrefixOf(a))
 	case Partial(a):
-		return !CommitmentOf(b).Continues(a)
+		return !CommitmentOf(b).continues(a)
 	case Partial(b):
-		return !CommitmentOf(a).Continues(b)
+		return !CommitmentOf(a).continues(b)
 	}
 	return !bytes.Equal(RootOf(a), RootOf(b))
 }
@@ -59,8 +59,8 @@ func Partial(a *Attempt) bool { return a.Prefix != nil && !Committed(a) }
 // PrefixOf returns what an attempt had signed when it was closed.
 func PrefixOf(a *Attempt) trace.Prefix { return a.GetPrefix().GetOutline() }
 
-// Continues reports whether this commitment begins with an attempt's prefix.
-func (c Commitment) Continues(a *Attempt) bool {
+// continues reports whether this commitment begins with an attempt's prefix.
+func (c Commitment) continues(a *Attempt) bool {
 	return slices.ContainsFunc(a.ContinuedBy, func(root []byte) bool { return bytes.Equal(root, c.root) })
 }
 
@@ -79,11 +79,11 @@ func (t Turn) matchPrefixes() {
 func Agreed(job *Job) bool { return job.GetResult().GetRoot() != nil }
 
 // HoldsAccepted reports whether a committed the root with which its job was accepted.
-func HoldsAccepted(job *Job, a *Attempt) bool { return CommitmentOf(job.Result).HeldBy(a) }
+func HoldsAccepted(job *Job, a *Attempt) bool { return CommitmentOf(job.Result).heldBy(a) }
 
 // commit binds an attempt to a root. An outline is left out if the job has its root already, and one root has only one length.
 func commit(job *Job, a *Attempt, c *ledgerpb.Commit) {
-	if same := find(job.Attempts, CommitmentOf(c).HeldBy); same != nil {
+	if same := find(job.Attempts, CommitmentOf(c).heldBy); same != nil {
 		a.Steps = same.Steps
 	} else if program.KindOf(job.Spec) == program.Executable {
 		a.Steps = trace.Outline(c.Outline).Steps(job.Spec)
@@ -101,8 +101,8 @@ func Steps(job *Job, a *Attempt) uint64 {
 	return job.Spec.Steps
 }
 
-// Delivered returns the result that a job has if it is accepted with a's delivery.
-func Delivered(job *Job, a *Attempt, f *pb.Finding) *pb.Result {
+// delivered returns the result that a job has if it is accepted with a's delivery.
+func delivered(job *Job, a *Attempt, f *pb.Finding) *pb.Result {
 	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, Root: a.Root, PausedState: f.PausedState}
 	if a.Steps > 0 {
 		result.Steps = trace.InWholeRun(job.Spec, a.Steps)
@@ -116,8 +116,8 @@ func Delivered(job *Job, a *Attempt, f *pb.Finding) *pb.Result {
 	return result
 }
 
-// WhereWrong returns the steps in which a trace first differs from the true one. That is anywhere, if the outlines do not tell.
-func (g Game) WhereWrong(a, truth *Attempt) *pb.Steps {
+// whereWrong returns the steps in which a trace first differs from the true one. That is anywhere, if the outlines do not tell.
+func (g Game) whereWrong(a, truth *Attempt) *pb.Steps {
 	if section, ok := g.firstDifference(a, truth); ok {
 		return stepsOf(section)
 	}

@@ -27,7 +27,7 @@ func (g Game) Pairs() iter.Seq2[*Attempt, *Attempt] {
 			// cheat with many refuted attempts could otherwise keep the two standing roots from ever meeting.
 			contested := job.Result == nil && Opposed(job, a)
 			b := find(job.Attempts, func(b *Attempt) bool {
-				return Available(b) && Differ(a, b) && !haveMet(job, a, b) && g.MayDispute(a, b) && (Stands(job, b) || !contested)
+				return Available(b) && Differ(a, b) && !haveMet(job, a, b) && g.mayDispute(a, b) && (Stands(job, b) || !contested)
 			})
 			if b != nil && !yield(a, b) {
 				return
@@ -36,18 +36,18 @@ func (g Game) Pairs() iter.Seq2[*Attempt, *Attempt] {
 	}
 }
 
-// Obstructs reports whether a late side, whose root no longer stands, keeps the other side of its dispute from meeting
+// obstructs reports whether a late side, whose root no longer stands, keeps the other side of its dispute from meeting
 // a root that does. That dispute must give way. The late side can have another with whoever checks the winner.
 //
 // A late side may only have lost a message, so one more run is tried first. If that agrees with the other side, it meets the root instead.
-func Obstructs(job *Job, late *Attempt) bool {
+func obstructs(job *Job, late *Attempt) bool {
 	d := DisputeOf(job, late)
 	if d == nil || job.Result != nil || !Is(late, Bypassed) || Stands(job, late) {
 		return false
 	}
 	return has(job, func(a *Attempt) bool {
-		waits := func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) && !Unresponsive(b) }
-		return DisputeOf(job, a) == d && Stands(job, a) && !Unresponsive(a) && has(job, func(b *Attempt) bool {
+		waits := func(b *Attempt) bool { return Differ(a, b) && Stands(job, b) && !unresponsive(b) }
+		return DisputeOf(job, a) == d && Stands(job, a) && !unresponsive(a) && has(job, func(b *Attempt) bool {
 			return waits(b) && has(job, func(c *Attempt) bool { return c != b && waits(c) })
 		})
 	})
@@ -76,7 +76,7 @@ func haveMet(job *Job, a, b *Attempt) bool {
 // its deadline has lost its place to others, so it counts as the last to come.
 func BothWrong(job *Job, left, right *Attempt) bool {
 	preceded := has(job, func(a *Attempt) bool {
-		return (a.Id < max(left.Id, right.Id) || left.Late || right.Late) && (Granted(a) || Stands(job, a) || PrefixStands(a))
+		return (a.Id < max(left.Id, right.Id) || left.Late || right.Late) && (Granted(a) || Stands(job, a) || prefixStands(a))
 	})
 	return AtFault(left) && AtFault(right) && !preceded
 }
@@ -88,10 +88,10 @@ func tiedUp(job *Job, a *Attempt) bool {
 }
 
 // CanDeliver reports whether a can be expected to hand over its output.
-func CanDeliver(job *Job, a *Attempt) bool { return !Unresponsive(a) && !tiedUp(job, a) }
+func CanDeliver(job *Job, a *Attempt) bool { return !unresponsive(a) && !tiedUp(job, a) }
 
-// Busy reports whether a root that stands owes an answer that is not yet late, or must wait for one before it can meet a root that differs.
-func Busy(job *Job) bool {
+// busy reports whether a root that stands owes an answer that is not yet late, or must wait for one before it can meet a root that differs.
+func busy(job *Job) bool {
 	return has(job, func(a *Attempt) bool {
 		return (Is(a, Asked) || Is(a, Answered) && !tiedUp(job, a) && Opposed(job, a)) && Stands(job, a)
 	})
@@ -114,7 +114,7 @@ const (
 func (t Turn) openDisputes() {
 	job := t.Job
 	for _, a := range job.Attempts {
-		if Obstructs(job, a) {
+		if obstructs(job, a) {
 			t.breakOff(a, abandoned)
 		}
 	}

@@ -25,7 +25,7 @@ func (t Turn) Draw(party string, checked *Attempt, allowedMs int64) {
 	job := t.Job
 	d := &ledgerpb.Draw{Party: party, Checks: checked.GetId(), Bounded: Bounded(job, checked), SinceMs: t.Clerk.Now().ClockMs, AllowedMs: allowedMs}
 	for _, a := range job.Attempts { // the party may have this root already, or be running the job, and once is enough
-		if checked != nil && a.Party == party && (UnderWay(a) || t.Vouches(a) && !Differ(a, checked) && !Unresponsive(a)) {
+		if checked != nil && a.Party == party && (UnderWay(a) || t.vouches(a) && !Differ(a, checked) && !unresponsive(a)) {
 			d.Attempt = a.Id
 		}
 	}
@@ -54,7 +54,7 @@ func (t Turn) Lapse(draw, leg uint32) {
 // the party, or one that it may not check, already has an attempt that counts.
 func (g Game) Barred(party string) bool {
 	return g.Job.Doubted && party != Referee && g.vouchedFor(party) || has(g.Job, func(a *Attempt) bool {
-		return !g.Trust.Independent(a.Party, party) && (UnderWay(a) || g.Vouches(a) && !Unresponsive(a) || hasHadItsSay(g.Job, a))
+		return !g.Trust.Independent(a.Party, party) && (UnderWay(a) || g.vouches(a) && !unresponsive(a) || hasHadItsSay(g.Job, a))
 	})
 }
 

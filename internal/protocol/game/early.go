@@ -21,7 +21,7 @@ func (g Game) soleHolder() *Attempt {
 	if job.Result != nil || Count(job.Attempts, Committed) != 1 || Older(job) || job.Cancelled {
 		return nil
 	}
-	if holder := find(job.Attempts, Committed); g.Vouches(holder) && takesUsualCourse(job, holder) {
+	if holder := find(job.Attempts, Committed); g.vouches(holder) && takesUsualCourse(job, holder) {
 		return holder
 	}
 	return nil
@@ -35,7 +35,7 @@ func takesUsualCourse(job *Job, holder *Attempt) bool {
 
 // isBeingChecked reports whether a job waits only for a run. Otherwise its holder may be needed to open a state.
 func isBeingChecked(job *Job) bool {
-	return has(job, func(a *Attempt) bool { return Granted(a) || a.Opened != nil && NeedsState(job, a) })
+	return has(job, func(a *Attempt) bool { return Granted(a) || a.Opened != nil && needsState(job, a) })
 }
 
 func (t Turn) answeredEarly(a *Attempt, f *pb.Finding) {

@@ -34,5 +34,5 @@ func (g Game) stoppedInVain(a *Attempt) bool {
 		return false
 	}
 	replay := g.BelievedReplay()
-	return replay.GetSteps() != a.StopAfter || replay.Silent && !HoldsAccepted(g.Job, replay) || Objected(g.Job, replay)
+	return replay.GetSteps() != a.StopAfter || replay.Silent && !HoldsAccepted(g.Job, replay) || objected(g.Job, replay)
 }

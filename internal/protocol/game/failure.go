@@ -51,13 +51,13 @@ func (t Turn) doubtProgram(refuted *Attempt) {
 	}
 }
 
-// stakeReplay sends a job to a trusted replay once two independent parties are [Defeated] by it. Nothing proves that, so
+// stakeReplay sends a job to a trusted replay once two independent parties are [defeated] by it. Nothing proves that, so
 // only that replay can end the job. A give-back costs a hostile worker nothing, so the parties pay in advance.
 func (t Turn) stakeReplay() {
 	job := t.Job
 	var stakers []*Attempt
 	for _, a := range job.Attempts {
-		if Defeated(a) && !Trusted(a) && t.Trust.MayStake(a.Party) && (stakers == nil || len(stakers) == 1 && t.Trust.Independent(stakers[0].Party, a.Party)) {
+		if defeated(a) && !Trusted(a) && t.Trust.MayStake(a.Party) && (stakers == nil || len(stakers) == 1 && t.Trust.Independent(stakers[0].Party, a.Party)) {
 			stakers = append(stakers, a)
 		}
 	}

@@ -27,7 +27,7 @@ func Finishable(job *Job) *Attempt {
 		return nil
 	}
 	a := debts[0].Attempt
-	if a == nil || Trusted(a) || !Granted(a) && !PrefixStands(a) || finishOf(job, a) != nil {
+	if a == nil || Trusted(a) || !Granted(a) && !prefixStands(a) || finishOf(job, a) != nil {
 		return nil
 	}
 	return a
@@ -50,8 +50,8 @@ func OpenedFor(job *Job, opener *Attempt) *Attempt {
 	})
 }
 
-// NeedsState reports whether a closed attempt's finish is running, or may yet be granted.
-func NeedsState(job *Job, closed *Attempt) bool {
+// needsState reports whether a closed attempt's finish is running, or may yet be granted.
+func needsState(job *Job, closed *Attempt) bool {
 	if finish := finishOf(job, closed); finish != nil {
 		return Granted(finish)
 	}
@@ -62,14 +62,14 @@ func finishOf(job *Job, closed *Attempt) *Attempt {
 	return find(job.Attempts, func(a *Attempt) bool { return a.Finishes == closed.Id })
 }
 
-// Finishing reports whether a job waits for something that may pay a closed attempt's debt, and meet its draw.
-func Finishing(job *Job) bool {
+// finishing reports whether a job waits for something that may pay a closed attempt's debt, and meet its draw.
+func finishing(job *Job) bool {
 	return has(job, func(a *Attempt) bool { return beingFinished(job, a) })
 }
 
 // beingFinished reports whether a prefix is being judged, its state is on the way, or its finish is running.
 func beingFinished(job *Job, closed *Attempt) bool {
-	return PrefixStands(closed) && has(job, func(a *Attempt) bool {
+	return prefixStands(closed) && has(job, func(a *Attempt) bool {
 		asked := a.Purpose == Opening && a.Id == closed.Opener || a.Purpose == Witnessing && Differ(closed, a)
 		return asked && Is(a, Asked) || a.Finishes == closed.Id && UnderWay(a)
 	})
@@ -79,7 +79,7 @@ func beingFinished(job *Job, closed *Attempt) bool {
 // whole run has it. A trusted machine has then contradicted the opener, so the job needs a replay whoever else is heard.
 func finish(job *Job, run *Attempt, c *ledgerpb.Commit) *Attempt {
 	closed := WithID(job.Attempts, run.Finishes)
-	if !CommitmentOf(c).Continues(closed) {
+	if !CommitmentOf(c).continues(closed) {
 		job.NeedsReplay = true
 		run.State, run.Error = pb.AttemptState_ATTEMPT_STATE_CANCELLED, "it came to a root that no whole run has"
 		return nil
@@ -117,7 +117,7 @@ func (t Turn) opened(opener *Attempt, state *pb.Opened) {
 // dropStates lets go of those that no finish needs any more.
 func (t Turn) dropStates() {
 	for _, a := range t.Job.Attempts {
-		if a.Opened != nil && !NeedsState(t.Job, a) {
+		if a.Opened != nil && !needsState(t.Job, a) {
 			t.do(ReleaseBlob{Content: a.Opened.Snapshot})
 			a.Opened = nil
 		}

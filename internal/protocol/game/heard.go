@@ -48,7 +48,7 @@ func Debts(job *Job) (debts []Debt) {
 			debts = append(debts, Debt{Party: d.Party, Draw: d})
 		}
 	}
-	if Contradicted(job) {
+	if contradicted(job) {
 		debts = append(debts, Debt{Party: Referee})
 	}
 	return debts
@@ -81,13 +81,13 @@ func Unheard(job *Job) []Debt {
 
 // mayBeConvicted reports whether a is in a dispute that is moving, or will be in one when the other side is free.
 func mayBeConvicted(job *Job, a *Attempt) bool {
-	return a.Verdict == 0 && !Unresponsive(a) && has(job, func(b *Attempt) bool { return Is(b, Asked) })
+	return a.Verdict == 0 && !unresponsive(a) && has(job, func(b *Attempt) bool { return Is(b, Asked) })
 }
 
-// AllHeard reports whether these attempts may decide a job, as far as other workers' roots go. A root that is still
+// allHeard reports whether these attempts may decide a job, as far as other workers' roots go. A root that is still
 // owed may be the one honest worker's, so only a trusted replay can do without it.
 // A replay that was only begun to save time still waits for the runs that are on time. It may share a fault with the first run.
-func AllHeard(job *Job, deciders []*Attempt) bool {
+func allHeard(job *Job, deciders []*Attempt) bool {
 	if job.Result == nil && has(job, (*Attempt).GetHurried) && has(job, func(a *Attempt) bool { return UnderWay(a) && !Trusted(a) }) {
 		return false
 	}
@@ -113,8 +113,8 @@ func Replaying(job *Job) bool {
 // Owed reports whether a drawn party has yet to start its run.
 func Owed(d *ledgerpb.Draw) bool { return d.Attempt == 0 && !d.Lapsed }
 
-// OwedBy returns the draws of a job that a party has yet to meet. One run meets them all.
-func OwedBy(job *Job, party string) []*ledgerpb.Draw {
+// owedBy returns the draws of a job that a party has yet to meet. One run meets them all.
+func owedBy(job *Job, party string) []*ledgerpb.Draw {
 	return slices.DeleteFunc(slices.Clone(job.Draws), func(d *ledgerpb.Draw) bool { return !Owed(d) || d.Party != party })
 }
 
@@ -125,7 +125,7 @@ func OwedBy(job *Job, party string) []*ledgerpb.Draw {
 // unendedChecks returns the debts of a job that has ended with no root: the checks that have yet to bear a root
 // out or refute it.
 func unendedChecks(job *Job) (debts []Debt) {
-	if job.GivenUp || Exhausted(job) || !MayReplay(job) || Unfinishable(job) != nil {
+	if job.GivenUp || Exhausted(job) || !mayReplay(job) || Unfinishable(job) != nil {
 		return nil
 	}
 	if has(job, func(a *Attempt) bool { return Trusted(a) && HasCheckedEnough(job, a, PrefixOf(a)) }) {

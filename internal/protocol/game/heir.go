@@ -42,8 +42,8 @@ func meetDraws(job *Job, a *Attempt) {
 	}
 }
 
-// Leavers returns the closed attempts of other machines, for which these attempts speak.
-func Leavers(job *Job, heirs ...*Attempt) (leavers []*Attempt) {
+// leavers returns the closed attempts of other machines, for which these attempts speak.
+func leavers(job *Job, heirs ...*Attempt) (leavers []*Attempt) {
 	for _, a := range job.Attempts {
 		if a.Interchangeable && !pays(job, a) && slices.ContainsFunc(heirs, func(heir *Attempt) bool { return SameMember(a, heir) && !sameWorker(a, heir) }) {
 			leavers = append(leavers, a)

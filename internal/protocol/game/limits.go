@@ -14,7 +14,7 @@ const (
 
 // Exhausted reports whether a job has had all the attempts, or all the draws, that it may.
 func Exhausted(job *Job) bool {
-	return len(RecentAttempts(job)) >= MaxAttempts || RecentDraws(job) >= MaxDraws
+	return len(RecentAttempts(job)) >= MaxAttempts || recentDraws(job) >= MaxDraws
 }
 
 // RecentAttempts returns those that count toward a job's limits. Each new reason for a recall starts the count again.
@@ -24,20 +24,20 @@ func countAfresh(job *Job) {
 	job.AttemptsBeforeRecall, job.DrawsBeforeRecall = uint32(len(job.Attempts)), uint32(len(job.Draws))
 }
 
-// RecentDraws counts the draws that do.
-func RecentDraws(job *Job) int { return len(job.Draws) - int(job.DrawsBeforeRecall) }
+// recentDraws counts the draws that do.
+func recentDraws(job *Job) int { return len(job.Draws) - int(job.DrawsBeforeRecall) }
 
-// MayReplay reports whether a job may have one more trusted replay.
-func MayReplay(job *Job) bool {
+// mayReplay reports whether a job may have one more trusted replay.
+func mayReplay(job *Job) bool {
 	useless := func(a *Attempt) bool {
-		return Trusted(a) && (a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || a.SetAside && a.Silent || FailedAsWitness(job, a))
+		return Trusted(a) && (a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || a.SetAside && a.Silent || failedAsWitness(job, a))
 	}
 	return Count(RecentAttempts(job), useless) < maxFailedReplays
 }
 
-// Defeated reports whether an attempt says that the job itself cannot be finished: the worker gave the job back and
+// defeated reports whether an attempt says that the job itself cannot be finished: the worker gave the job back and
 // blamed the program, or the program failed during an answer.
-func Defeated(a *Attempt) bool {
+func defeated(a *Attempt) bool {
 	return a.State == pb.AttemptState_ATTEMPT_STATE_FAILED || a.Unanswerable
 }
 
@@ -46,5 +46,5 @@ func Unfinishable(job *Job) *Attempt {
 	if !has(job, (*Attempt).GetStaked) {
 		return nil
 	}
-	return find(job.Attempts, func(a *Attempt) bool { return Trusted(a) && Defeated(a) })
+	return find(job.Attempts, func(a *Attempt) bool { return Trusted(a) && defeated(a) })
 }

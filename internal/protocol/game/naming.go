@@ -35,10 +35,10 @@ func (t Turn) sectionToName(accused, other *Attempt) (trace.Span, bool) {
 	if !unnamed(job, accused) || !Stands(job, other) || !Differ(accused, other) {
 		return trace.Span{}, false
 	}
-	steps := t.WhereWrong(accused, other)
+	steps := t.whereWrong(accused, other)
 	section := trace.Span{First: steps.First, Last: steps.Last}
 	_, claimed := trace.ClaimAbout(job.Spec, t.Clerk.Signed(job, accused), section)
-	return section, claimed && !Inherited(job, accused, section.Last)
+	return section, claimed && !inherited(job, accused, section.Last)
 }
 
 // mayTestify reports whether a witness's run shows how a run goes that never stopped. An accomplice of a hostile lab could
@@ -52,7 +52,7 @@ func (t Turn) witnessAgainst(accused *Attempt) (witness *Attempt, section trace.
 	job := t.Job
 	for _, a := range job.Attempts {
 		section, ok := t.sectionToName(accused, a)
-		if nameable = nameable || ok; ok && Callable(a) && !slices.Contains(accused.Witnesses, a.Id) && t.mayTestify(a, accused) {
+		if nameable = nameable || ok; ok && callable(a) && !slices.Contains(accused.Witnesses, a.Id) && t.mayTestify(a, accused) {
 			return a, section, true
 		}
 	}

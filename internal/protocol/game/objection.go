@@ -14,9 +14,9 @@ import (
 // which the two outlines differ. That refutes the root, or dismisses the objection, or both. So no worker's word settles
 // it, trusted or not, and the late worker need not stay. Meanwhile a replay with such a root overrules no other.
 
-// MayObject reports whether a closed attempt's late root would be news. A worker gets one objection to a job, and a party gets
+// mayObject reports whether a closed attempt's late root would be news. A worker gets one objection to a job, and a party gets
 // no more once one has been dismissed. Garbage costs nothing to make, and each objection to a result costs a run.
-func MayObject(job *Job, late *Attempt) bool {
+func mayObject(job *Job, late *Attempt) bool {
 	return !late.Excused && !Refuted(late) && !has(job, func(a *Attempt) bool {
 		return sameWorker(a, late) && (a.LateRoot != nil || Committed(a) && !Is(a, Finished)) || a.Party == late.Party && a.LateRootRefuted
 	})
@@ -25,7 +25,7 @@ func MayObject(job *Job, late *Attempt) bool {
 // Object takes the root of an attempt that was closed. It has a result recalled, if it differs from that.
 func (t Turn) Object(late *Attempt, root []byte, outline trace.Outline) {
 	job := t.Job
-	if !MayObject(job, late) || ByOutput(job) || !outline.Fits(job.Spec, root) {
+	if !mayObject(job, late) || byOutput(job) || !outline.Fits(job.Spec, root) {
 		return
 	}
 	if job.Result != nil && (!t.recallable() || bytes.Equal(root, job.Result.Root)) {
@@ -49,8 +49,8 @@ func dropObjections(job *Job) {
 	}
 }
 
-// Objected reports whether an objection stands against the root of an attempt or a result.
-func Objected(job *Job, holder interface{ GetRoot() []byte }) bool {
+// objected reports whether an objection stands against the root of an attempt or a result.
+func objected(job *Job, holder interface{ GetRoot() []byte }) bool {
 	return objectionTo(job, CommitmentOf(holder)) != nil
 }
 

@@ -34,7 +34,7 @@ func replaysFrom(job *Job, attempt uint64) int {
 func (t Turn) lacksOpponent() bool {
 	job := t.Job
 	unopposed := func(accused *Attempt) bool {
-		opponent := func(a *Attempt) bool { return Stands(job, a) && Callable(a) && t.MayDispute(a, accused) }
+		opponent := func(a *Attempt) bool { return Stands(job, a) && callable(a) && t.mayDispute(a, accused) }
 		return accused.Refuted != nil && Available(accused) && Culprit(job, accused) == accused && !has(job, opponent)
 	}
 	return has(job, unopposed) || t.lacksWitness()
@@ -86,7 +86,7 @@ func (t Turn) setWantsOpponent(wants bool) {
 func (t Turn) settleSearch() {
 	switch job := t.Job; {
 	case !job.WantsOpponent:
-	case replaysFrom(job, job.OpponentFrom) > 0 || !MayReplay(job) || Exhausted(job):
+	case replaysFrom(job, job.OpponentFrom) > 0 || !mayReplay(job) || Exhausted(job):
 		t.setWantsOpponent(false)
 		t.stopNeedlessRuns()
 	case !t.lacksOpponent() || t.Host.Parked(job.Spec):
@@ -121,7 +121,7 @@ func (t Turn) putOffSearch() {
 
 // ResumeSearch has a job settled afresh, whose search was put off.
 func (t Turn) ResumeSearch() {
-	if !ByOutput(t.Job) && t.Clerk.Checkable(t.Job) {
+	if !byOutput(t.Job) && t.Clerk.Checkable(t.Job) {
 		t.do(Reopen{})
 	}
 }

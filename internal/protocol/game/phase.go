@@ -90,11 +90,11 @@ func (g Game) Broken(open bool) string {
 	job := g.Job
 	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED || Agreed(job)
 	switch {
-	case accepted && g.Voices(job.Attempts, (*Attempt).GetVouchedAs) < 2:
+	case accepted && g.voices(job.Attempts, (*Attempt).GetVouchedAs) < 2:
 		return "is accepted without the word of two independent parties"
-	case accepted && !CommitmentOf(job.Result).In(job):
+	case accepted && !CommitmentOf(job.Result).in(job):
 		return "is accepted with a root that nobody committed"
-	case accepted && Challenged(job) && !UnderReview(job) && !Overturned(job) && !job.Alarm:
+	case accepted && challenged(job) && !UnderReview(job) && !Overturned(job) && !job.Alarm:
 		return "is accepted while another root stands"
 	case !accepted && job.Recall != pb.Recall_RECALL_UNSPECIFIED:
 		return "is recalled, and was never accepted"

@@ -58,7 +58,7 @@ func (t Turn) askToDeliver(a *Attempt, purpose ledgerpb.Purpose) {
 // Answer takes the referee's finding on the answer that an attempt owed.
 func (t Turn) Answer(a *Attempt, f *pb.Finding) {
 	job := t.Job
-	if t.do(Reconsider{}); ByOutput(job) {
+	if t.do(Reconsider{}); byOutput(job) {
 		t.compareOutput(a, f)
 		return
 	}
@@ -92,7 +92,7 @@ func (t Turn) Answer(a *Attempt, f *pb.Finding) {
 		// The check shows that the root itself is wrong, whoever holds it.
 		t.withdraw(a)
 		for _, holder := range job.Attempts {
-			if CommitmentOf(a).HeldBy(holder) && holder.Refuted == nil {
+			if CommitmentOf(a).heldBy(holder) && holder.Refuted == nil {
 				t.refute(holder, f.FailedCheck)
 			}
 		}

@@ -39,7 +39,7 @@ func (t Turn) DoubtAtLeisure() {
 // Yields reports whether such a recall has yet to begin, and has no other reason.
 func (g Game) Yields() bool {
 	job := g.Job
-	return job.Yields && Recalled(job) && !g.Review().Has(forReplay|ForOutput) && RecentDraws(job) == 0 && len(RecentAttempts(job)) == 0
+	return job.Yields && Recalled(job) && !g.Review().Has(forReplay|ForOutput) && recentDraws(job) == 0 && len(RecentAttempts(job)) == 0
 }
 
 // ReplayIfAlike reports whether all that vouch for an accepted result may err alike. It then has the job wait for a replay.
@@ -68,7 +68,7 @@ func (t Turn) VoidReplay(a *Attempt) bool {
 // Audit has an accepted job replayed on a trusted worker, [ForAudit] or [ForOwnAudit]. One that has had a trusted replay is not replayed again.
 func (t Turn) Audit(reason Review) {
 	job := t.Job
-	if !t.recallable() || has(job, func(a *Attempt) bool { return t.replays(a) && !FailedAsWitness(job, a) }) {
+	if !t.recallable() || has(job, func(a *Attempt) bool { return t.replays(a) && !failedAsWitness(job, a) }) {
 		return
 	}
 	if checks := checksOf(job); !checks.Has(forReplay) || reason == ForAudit && (!checks.Has(ForAudit) || PhaseOf(job) == Blocked) {

@@ -23,7 +23,7 @@ func (t Turn) recheckByRoot() {
 	job := t.Job
 	// A replay is one run on one machine, which may drift or flip a bit. So if it differs from the accepted root, it
 	// is only the witness against that root.
-	if replay := t.BelievedReplay(); replay != nil && HoldsAccepted(job, replay) && !Overturned(job) && !Objected(job, replay) {
+	if replay := t.BelievedReplay(); replay != nil && HoldsAccepted(job, replay) && !Overturned(job) && !objected(job, replay) {
 		t.refuteOverruled(replay)
 	}
 	if Gainsaid(job) {
@@ -40,7 +40,7 @@ func (t Turn) recheckByRoot() {
 		t.askForOutput(recheckers) // a trace can go wrong and still end right
 	}
 	t.reviewSearch()
-	if t.outputLost() && (!Challenged(job) || Overturned(job)) { // a root that differs is needed as a witness first
+	if t.outputLost() && (!challenged(job) || Overturned(job)) { // a root that differs is needed as a witness first
 		t.askForOutput(slices.DeleteFunc(slices.Clone(job.Attempts), func(a *Attempt) bool { return !Stands(job, a) || Opposed(job, a) }))
 	}
 	if unasked(job) && t.Remedy().Kind != Replay {
@@ -60,18 +60,18 @@ func (t Turn) confirm(recheckers []*Attempt) {
 // the one root that stands, no prefix or objection stands against it, and no root is owed that could be the honest one.
 func (g Game) recheckers() (recheckers []*Attempt) {
 	job := g.Job
-	if Challenged(job) && !Overturned(job) {
+	if challenged(job) && !Overturned(job) {
 		return nil
 	}
 	for _, a := range job.Attempts {
-		if Stands(job, a) && (Opposed(job, a) || SpokenAgainst(job, CommitmentOf(a))) {
+		if Stands(job, a) && (Opposed(job, a) || spokenAgainst(job, CommitmentOf(a))) {
 			return nil
 		}
-		if g.replays(a) || g.Trust.MayConfirm(job, a) && !Trusted(a) && g.Vouches(a) && !g.vouchedFor(a.Party) {
+		if g.replays(a) || g.Trust.MayConfirm(job, a) && !Trusted(a) && g.vouches(a) && !g.vouchedFor(a.Party) {
 			recheckers = append(recheckers, a)
 		}
 	}
-	if !AllHeard(job, recheckers) {
+	if !allHeard(job, recheckers) {
 		return nil
 	}
 	return recheckers
@@ -88,7 +88,7 @@ func (g Game) cleared(recheckers []*Attempt) bool {
 	}
 	recheckers = slices.DeleteFunc(slices.Clone(recheckers), func(a *Attempt) bool { return !Trusted(a) && !g.isThirdVoice(a) })
 	if g.Trust.RestsOnColluders(job) && !slices.ContainsFunc(recheckers, Trusted) {
-		return g.Voices(recheckers, (*Attempt).GetParty) >= partiesToClearColluders
+		return g.voices(recheckers, (*Attempt).GetParty) >= partiesToClearColluders
 	}
 	return len(recheckers) > 0
 }
@@ -135,7 +135,7 @@ func (g Game) vouchedFor(party string) bool {
 // redelivered takes an output that a recalled job was asked for. It may be the lost one,
 // and it may be that of the root which overturned the result.
 func (t Turn) redelivered(a *Attempt, f *pb.Finding) {
-	job, again := t.Job, Delivered(t.Job, a, f)
+	job, again := t.Job, delivered(t.Job, a, f)
 	switch same := sameOutput(again, job.Result); {
 	case !Overturned(job) || !slices.Contains(t.recheckers(), a):
 	case Replayed(job) && t.laterLegsDecide(f):

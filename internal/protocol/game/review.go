@@ -181,7 +181,7 @@ func (t Turn) settleReview() {
 	if t.believedAgain() {
 		answerReasons(job, ForDoubt)
 	}
-	if ByOutput(job) {
+	if byOutput(job) {
 		t.recheckByOutput()
 	} else {
 		t.recheckByRoot()
@@ -209,8 +209,8 @@ func (g Game) believedAgain() bool { return g.Job.InputsGone && !g.Trust.NeedsVo
 // mayYetEnd reports whether another run could help a recall, or something is under way that could.
 func (g Game) mayYetEnd() bool {
 	job := g.Job
-	underWay := ExpectedRuns(job) > 0 || Busy(job)
-	if ByOutput(job) {
+	underWay := ExpectedRuns(job) > 0 || busy(job)
+	if byOutput(job) {
 		underWay = !Idle(job) && !job.Unrepeated
 	}
 	return g.Remedy().Kind != Block || underWay && !g.Host.Parked(job.Spec)
@@ -221,11 +221,11 @@ func (g Game) mayYetEnd() bool {
 func (g Game) unsupported() string {
 	switch job := g.Job; {
 	case !job.Doubted:
-	case ByOutput(job):
+	case byOutput(job):
 		if job.Unrepeated && Overturned(job) { // by the referee of its own time
 			return "the referee refuted its root before an upgrade, and no run since has given its output"
 		}
-	case Contradicted(job):
+	case contradicted(job):
 		return anotherOutput
 	case Overturned(job):
 		return "the referee refuted its root, and no other run was finished"

@@ -48,7 +48,7 @@ func (t Turn) Grant(id uint64, r Runner, c *ledgerpb.Grant) {
 	job, a, now := t.Job, r.attempt(), t.Clerk.Now()
 	a.Id, a.Urgent, a.Platform, a.Finishes, a.Hurried = id, c.Urgent, c.Platform, c.Finishes, c.Hurried
 	a.GrantedMs, a.SinceMs, a.AllowedMs = now.WallMs, now.ClockMs, c.AllowedMs
-	for _, d := range OwedBy(job, a.Party) {
+	for _, d := range owedBy(job, a.Party) {
 		d.Attempt = a.Id
 	}
 	t.inherit(a)
@@ -94,7 +94,7 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 	// A job is picked for a trusted replay when a root is committed for the second time. It is then
 	// too late for that pair to choose honesty. Each root is picked or not by itself, or else
 	// colluders could first spend two roots that cost nothing, to learn whether a lie is safe.
-	holders, share := Count(job.Attempts, CommitmentOf(c).HeldBy), t.options().GetTrustedShare()
+	holders, share := Count(job.Attempts, CommitmentOf(c).heldBy), t.options().GetTrustedShare()
 	if holders == 1 && t.Clerk.Chance().Float64() < share {
 		// No stop may call that replay off, if other jobs are accepted without one. It could expose their liars.
 		job.NeedsReplay, job.StoodIn = true, job.StoodIn || share < 1
@@ -115,7 +115,7 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 		t.do(KeepClaims{Commit: c})
 	}
 	t.stopped(a)
-	if other := RefutedAlike(job, a); other != nil && a.Refuted == nil {
+	if other := refutedAlike(job, a); other != nil && a.Refuted == nil {
 		a.OnlyOverruled = other.OnlyOverruled
 		t.refute(a, other.Refuted)
 	}

@@ -13,7 +13,7 @@ import (
 // current state of the job, so the order of the events that led there cannot matter.
 func (t Turn) Settle() {
 	t.dropHints()
-	if t.settleEarly(); ByOutput(t.Job) {
+	if t.settleEarly(); byOutput(t.Job) {
 		t.settleByOutput()
 	} else {
 		t.settleByRoot()
@@ -46,7 +46,7 @@ func (t Turn) settleByRoot() {
 	}
 	switch t.dropStates(); {
 	case Undecided(job):
-		t.callWitness(t.Witness())
+		t.callWitness(t.witness())
 	case !Quiet(job) || job.WantsOpponent || len(t.stillChecked()) > 0:
 	case t.nameAbsent() || t.seekOpponent():
 	case Idle(job):
@@ -100,7 +100,7 @@ func (g Game) tooAlike(vouchers []*Attempt) bool {
 }
 
 func (t Turn) askForOutput(vouchers []*Attempt) {
-	if a := Deliverer(vouchers); a != nil {
+	if a := deliverer(vouchers); a != nil {
 		t.askToDeliver(a, Delivering)
 	}
 }
@@ -111,7 +111,7 @@ func (t Turn) accept(a *Attempt, f *pb.Finding) {
 	if !slices.Contains(vouchers, a) || t.tooAlike(vouchers) || t.judgeOverruled(vouchers) {
 		return
 	}
-	result := Delivered(job, a, f)
+	result := delivered(job, a, f)
 	if goesOn(job, f) {
 		t.beginNextLeg(f)
 	}
@@ -122,7 +122,7 @@ func (t Turn) accept(a *Attempt, f *pb.Finding) {
 	t.refuteOverruled(a)
 	t.exposeFalseDrift(a)
 	job.OutputPath, job.LastState = f.OutputPath, f.LastState
-	result.Interchangeable = ownersOf(Leavers(job, vouchers...))
+	result.Interchangeable = ownersOf(leavers(job, vouchers...))
 	if result.Owners = ownersOf(vouchers); f.FailedStep != nil {
 		result.Outcome, result.Reason = pb.Outcome_OUTCOME_UNRESOLVED, reasonForFailure(*result.FailedStep, vouchers)
 	}
@@ -200,7 +200,7 @@ func (t Turn) settleUnended() {
 		return // no root was a gamble
 	}
 	t.openDisputes()
-	if t.callWitness(t.Witness()); !Idle(job) {
+	if t.callWitness(t.witness()); !Idle(job) {
 		return
 	}
 	for _, a := range job.Attempts {

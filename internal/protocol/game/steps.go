@@ -57,7 +57,7 @@ func Culprit(job *Job, a *Attempt) *Attempt {
 	if WronglyFinished(job, a) {
 		return WithID(job.Attempts, a.FinishedBy)
 	}
-	for wrong != nil && Inherited(job, a, wrong.Last) {
+	for wrong != nil && inherited(job, a, wrong.Last) {
 		a = WithID(job.Attempts, a.Inherits)
 	}
 	return a
@@ -73,8 +73,8 @@ func WrongByInheritance(job *Job, heir *Attempt) bool {
 	return !WronglyFinished(job, heir) && !sameWorker(Culprit(job, heir), heir)
 }
 
-// Inherited reports whether an attempt has its trace from another as far as a state.
-func Inherited(job *Job, heir *Attempt, state uint64) bool {
+// inherited reports whether an attempt has its trace from another as far as a state.
+func inherited(job *Job, heir *Attempt, state uint64) bool {
 	return heir.InheritedSections > 0 && state <= PrefixOf(WithID(job.Attempts, heir.Inherits)).Cut(int(heir.InheritedSections)).LastState(job.Spec)
 }
 
@@ -87,18 +87,18 @@ func NoteInheritance(job *Job, heir *Attempt, signed trace.Outline) {
 // An heir makes none about those that it has inherited.
 func (c Commitment) ClaimedFrom(job *Job, section uint32, besides *Attempt) bool {
 	return has(job, func(a *Attempt) bool {
-		return a != besides && c.HeldBy(a) && a.FinishedBy == 0 && a.InheritedSections <= section
+		return a != besides && c.heldBy(a) && a.FinishedBy == 0 && a.InheritedSections <= section
 	})
 }
 
-// MayDispute reports whether two attempts that differ have both taken the section in which they part.
+// mayDispute reports whether two attempts that differ have both taken the section in which they part.
 // One that has inherited it has no marks of those steps.
-func (g Game) MayDispute(a, b *Attempt) bool {
+func (g Game) mayDispute(a, b *Attempt) bool {
 	if a.InheritedSections+b.InheritedSections == 0 {
 		return true
 	}
 	section, ok := g.firstDifference(a, b)
-	return !ok || !Inherited(g.Job, a, section.Last) && !Inherited(g.Job, b, section.Last)
+	return !ok || !inherited(g.Job, a, section.Last) && !inherited(g.Job, b, section.Last)
 }
 
 // OneMachine reports whether one key has signed steps of two traces. A machine that is lent to another owner keeps its key, and its faults.

@@ -101,7 +101,7 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	case AwaitsReplay(job):
 		return append(ws, g.replay(Due, ReplayRequired))
 	}
-	vouchers := g.Vouchers()
+	vouchers := g.vouchers()
 	lacking, enough := g.runsToAgree(vouchers)
 	// Liars and give-backs can use up a job's attempts without any draw counting as missed, and so can lapses its draws.
 	if stuck := lacking > maxChecksLacking || muchTried(job); !enough && (stuck || liarIsBack(job)) && !Replayed(job) {
@@ -123,7 +123,7 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 		w := g.run(len(g.Checkable()) > 0)
 		// Once a job has a root, and a member is unheard, more runs by other parties cannot end it. But if a
 		// replay has failed, the job may be one that cannot be finished, and a second party has to say so.
-		if w.Count = count; Finishing(job) || hearing && !has(job, func(a *Attempt) bool { return Trusted(a) && Defeated(a) }) {
+		if w.Count = count; finishing(job) || hearing && !has(job, func(a *Attempt) bool { return Trusted(a) && defeated(a) }) {
 			w.Class = Optional
 		}
 		ws = append(ws, w)
@@ -145,7 +145,7 @@ func (g Game) runsToAgree(vouchers []*Attempt) (lacking int, enough bool) {
 	job, lacking := g.Job, 1
 	for _, a := range vouchers {
 		same := slices.DeleteFunc(slices.Clone(vouchers), func(b *Attempt) bool { return Differ(a, b) })
-		checks := g.ChecksLacking(same)
+		checks := g.checksLacking(same)
 		// Agreement is no use unless one of those who agree can hand over the output.
 		if checks <= 0 && CanDeliver(job, a) {
 			return 0, true
@@ -157,7 +157,7 @@ func (g Game) runsToAgree(vouchers []*Attempt) (lacking int, enough bool) {
 	switch bothAtOnce := g.bothAtOnce(); {
 	case bothAtOnce && len(vouchers) == 0:
 		return 2, false
-	case !bothAtOnce && len(vouchers) > 0 && Opposed(job, vouchers[0]) && Busy(job):
+	case !bothAtOnce && len(vouchers) > 0 && Opposed(job, vouchers[0]) && busy(job):
 		return 0, false // the referee is about to say which root is worth checking
 	case replayInQuestion(job):
 		return 0, false
@@ -170,16 +170,16 @@ func (g Game) Checkable() []*Attempt {
 	if g.Job.Result != nil || g.bothAtOnce() {
 		return nil
 	}
-	if vouchers := g.Vouchers(); len(vouchers) > 0 {
+	if vouchers := g.vouchers(); len(vouchers) > 0 {
 		return vouchers
 	}
-	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !PrefixStands(a) || !g.Trust.MayVouch(g.Job, a) })
+	return slices.DeleteFunc(slices.Clone(g.Job.Attempts), func(a *Attempt) bool { return !prefixStands(a) || !g.Trust.MayVouch(g.Job, a) })
 }
 
 // appendToRecheck is for a job whose recall is open. It has one run at a time.
 func (g Game) appendToRecheck(ws Wants) Wants {
 	job := g.Job
-	if ExpectedRuns(job) == 0 && !Busy(job) {
+	if ExpectedRuns(job) == 0 && !busy(job) {
 		remedy := g.Remedy()
 		switch ws = append(ws, remedy); {
 		case remedy.Class == Patient:
@@ -189,14 +189,14 @@ func (g Game) appendToRecheck(ws Wants) Wants {
 		case remedy.Kind == Replay:
 			return ws
 		// The referee stands in for no draw of a job that it has replayed, and the parties may all have left.
-		case remedy.Kind == Recheck && g.outputLost() && Replayed(job) && MayReplay(job):
+		case remedy.Kind == Recheck && g.outputLost() && Replayed(job) && mayReplay(job):
 			return append(ws, g.replay(Due, OutputLost))
-		case remedy.Kind == Recheck && Objected(job, job.Result) && Replayed(job) && MayReplay(job):
+		case remedy.Kind == Recheck && objected(job, job.Result) && Replayed(job) && mayReplay(job):
 			return append(ws, g.replay(Due, InDoubt))
 		}
 	}
 	// Parties are still drawn meanwhile, since there may be no trusted worker that can run the job.
-	if stonewalled(job) && MayReplay(job) && !Replaying(job) && !Replayed(job) {
+	if stonewalled(job) && mayReplay(job) && !Replaying(job) && !Replayed(job) {
 		ws = append(ws, g.replay(Due, Stonewalled))
 	}
 	return ws
@@ -215,29 +215,29 @@ func (g Game) remedyOnceStarted() Want {
 	job, review := g.Job, g.Review()
 	lost := review.Has(ForOutput)
 	replayOrElse := func(class Class, why, block Reason) Want {
-		if !MayReplay(job) {
+		if !mayReplay(job) {
 			return g.block(block)
 		}
 		return g.replay(class, why)
 	}
-	switch byOutput := ByOutput(job); {
+	switch {
 	case job.InputsGone:
 		return g.block(InputsDropped)
 	case g.Host.Parked(job.Spec):
 		return g.block(InputLost)
-	case byOutput && job.Unrepeated:
+	case byOutput(job) && job.Unrepeated:
 		return g.block(NotRepeated)
 	case Exhausted(job):
 		return g.block(OutOfTries)
-	case byOutput && (lost || Overturned(job) || job.Astray || job.ReplayDiffered):
+	case byOutput(job) && (lost || Overturned(job) || job.Astray || job.ReplayDiffered):
 		return replayOrElse(Due, JudgedByOutput, OutOfTries)
-	case byOutput: // one conviction can recall thousands
+	case byOutput(job): // one conviction can recall thousands
 		return replayOrElse(Spare, JudgedByOutput, OutOfTries)
 	case review == ForOpponent:
 		return replayOrElse(Spare, OpponentLacking, OutOfTries)
 	case review == ForAudit, review == ForOwnAudit:
 		return replayOrElse(Spare, Audit, OutOfTries)
-	case review.Has(forReplay) && MayReplay(job):
+	case review.Has(forReplay) && mayReplay(job):
 		return g.replay(Due, Audit)
 	// One bad machine has hundreds of results recalled. So trusted workers replace a missing third party only when they have nothing else to do.
 	case !g.AnyThirdParty() && !lost && !g.pressing():
@@ -264,7 +264,7 @@ func (g Game) remedyOnceStarted() Want {
 // of a larger fleet into its job. Such jobs are few.
 func (g Game) pressing() bool {
 	job := g.Job
-	return Gainsaid(job) || Overturned(job) || g.Trust.RestsOnColluders(job) || AwaitsReplay(job) || g.Voices(job.Attempts, (*Attempt).GetVouchedAs) > 2
+	return Gainsaid(job) || Overturned(job) || g.Trust.RestsOnColluders(job) || AwaitsReplay(job) || g.voices(job.Attempts, (*Attempt).GetVouchedAs) > 2
 }
 
 // replayInQuestion reports whether a replay that overrules more than a pair's roots owes an answer. Until it gives that
@@ -280,7 +280,7 @@ func replayInQuestion(job *Job) bool {
 func muchTried(job *Job) bool {
 	attempts := RecentAttempts(job)
 	timeouts := Count(attempts, func(a *Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT })
-	return max(len(attempts), RecentDraws(job)) >= MaxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
+	return max(len(attempts), recentDraws(job)) >= MaxAttemptsBeforeReplay || timeouts >= maxTimeoutsBeforeReplay
 }
 
 // liarIsBack reports whether a party has been given a job again, though its earlier run was refuted and has no verdict.
@@ -290,7 +290,7 @@ func muchTried(job *Job) bool {
 func liarIsBack(job *Job) bool {
 	return has(job, func(lie *Attempt) bool {
 		return lie.Refuted != nil && lie.Verdict == 0 && !Trusted(lie) && pays(job, lie) &&
-			(len(OwedBy(job, lie.Party)) > 0 || has(job, func(a *Attempt) bool { return a.Party == lie.Party && a.Id > lie.Id }))
+			(len(owedBy(job, lie.Party)) > 0 || has(job, func(a *Attempt) bool { return a.Party == lie.Party && a.Id > lie.Id }))
 	})
 }
 

@@ -42,10 +42,10 @@ func drifted(a *Attempt) bool { return a.VerdictKind == pb.VerdictKind_VERDICT_K
 func (t Turn) refuteOverruled(winner *Attempt) {
 	job := t.Job
 	for _, a := range job.Attempts {
-		if (Committed(a) || Replayed(job)) && Refutable(job, a) && Differ(a, winner) && !Stands(job, a) {
+		if (Committed(a) || Replayed(job)) && refutable(job, a) && Differ(a, winner) && !Stands(job, a) {
 			a.OnlyOverruled = true
-			t.refute(a, t.WhereWrong(a, winner))
-			if Unresponsive(a) && program.KindOf(job.Spec) == program.StepFunction { // if it answers, a dispute will say whether it was drift
+			t.refute(a, t.whereWrong(a, winner))
+			if unresponsive(a) && program.KindOf(job.Spec) == program.StepFunction { // if it answers, a dispute will say whether it was drift
 				t.suspectOfLostRoot(a)
 			}
 		}
@@ -58,7 +58,7 @@ func (t Turn) refuteOverruled(winner *Attempt) {
 // nobody is judged twice. That would let the liar out of a gamble which it has seen to be lost.
 func (t Turn) exposeFalseDrift(accepted *Attempt) {
 	for _, a := range t.Job.Attempts {
-		if drifted(a) && Differ(a, accepted) && referee.MayMiss(t.Job.Spec, t.WhereWrong(a, accepted)) {
+		if drifted(a) && Differ(a, accepted) && referee.MayMiss(t.Job.Spec, t.whereWrong(a, accepted)) {
 			t.accuse(a, FalseDrift)
 		}
 	}

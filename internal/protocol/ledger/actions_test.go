@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -81,7 +82,7 @@ func TestAnUntrustedWorkersReplayNoLongerOverrulesAnyone(t *testing.T) {
 
 func TestSilenceMakesAWorkerSuspectAndGoodWorkClearsIt(t *testing.T) {
 	y := newYard(t)
-	w, partner, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	w, partner, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)
 	for w.Standing().State == roster.Active {
 		job := y.commit(y.start(w, y.join("rogue", fmt.Sprint("r", y.jobs), liar)))
 		y.NowMs += 10_000
@@ -100,7 +101,7 @@ func TestSilenceMakesAWorkerSuspectAndGoodWorkClearsIt(t *testing.T) {
 
 func TestBlamingTheProgramCostsSuspicionUnlessItIsTrue(t *testing.T) {
 	y := newYard(t)
-	w, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+	w, pool := y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful)
 	y.do(Stage("broken", nil, Spec(Endless, 1, 20)))
 	y.jobs++
 	y.Do(y.Grant(ledger.JobID{Batch: 1}, w.Id))
@@ -128,7 +129,7 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 		partner, third := y.join("south", "s", truthful), y.join("east", "e", truthful)
 		benched := 0
 		for range runs {
-			if job := y.finish(y.start(w, partner)); job.Result == nil || ledger.Recalled(job) {
+			if job := y.finish(y.start(w, partner)); job.Result == nil || game.Recalled(job) {
 				y.finish(job, third)
 			}
 			if w.Drifting() {
@@ -160,7 +161,7 @@ func TestAnAuditNeverRestsOnWorkersThatHaveLostTheirTrust(t *testing.T) {
 	y.measure(moles[1], pb.Action_ACTION_TRUST)
 	y.Do(y.Grant(theJob, moles[1].Id))
 	y.measure(moles[1], pb.Action_ACTION_UNTRUST)
-	if job := y.finish(y.Job(theJob)); !ledger.Recalled(job) || !y.Needs(job).Replay {
+	if job := y.finish(y.Job(theJob)); !game.Recalled(job) || !y.Needs(job).Replay {
 		t.Errorf("got %s", Describe(job))
 	}
 }
@@ -170,7 +171,7 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 	// The lie is where no check of a delivery looks.
 	colluder := Player{Kind: Lie, Step: 2500}
 	a, b := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
-	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)
 	specs := []*pb.Spec{Spec(Lasting, 1, 5000), Spec(Lasting, 2, 5000)}
 	y.do(Stage("night", nil, specs...))
 	for i, pair := range [][]*ledger.Worker{{a, b}, {north, south}} {

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -12,7 +13,7 @@ import (
 // afterFailedAudit returns a chain whose first job has had an audit that no replay could finish.
 func afterFailedAudit(t *testing.T) (c chain, pool, east *ledger.Worker) {
 	c = newChain(t)
-	pool, east = c.join(ledger.Referee, "pool", truthful), c.join("east", "e", truthful)
+	pool, east = c.join(game.Referee, "pool", truthful), c.join("east", "e", truthful)
 	for c.audit(1); c.job(1).Recall == pb.Recall_RECALL_OPEN; {
 		c.Do(c.Grant(monday, pool.Id))
 		c.do(&ledgerpb.Close{Reason: ledgerpb.Close_REASON_FAILED, Attempt: c.Horizon() - 1, Error: "a step took too long"})
@@ -57,7 +58,7 @@ func TestANewAuditOpensARecallThatFailedReplaysHaveBlocked(t *testing.T) {
 func TestTheLeadersOwnAuditEndsIfNoReplayCanBeFinished(t *testing.T) {
 	for _, labAsks := range []bool{false, true} {
 		c := newChain(t)
-		pool := c.join(ledger.Referee, "pool", truthful)
+		pool := c.join(game.Referee, "pool", truthful)
 		if c.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}, Unasked: true}); labAsks {
 			c.audit(1)
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -24,7 +25,7 @@ func TestAnAlarmReachesEveryJobThatWasBuiltOnTheOutput(t *testing.T) {
 	y := newYard(t)
 	colluder := Player{Kind: Lie, Step: 2500}
 	a, b := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
-	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)
 	run := func(batch string, index uint32, workers ...*ledger.Worker) {
 		id := ledger.JobID{Batch: ledger.ReadBatch(y.Store, batch).Id, Index: index}
 		y.Do(y.Grant(id, 0))
@@ -66,7 +67,7 @@ func TestAnAlarmReachesEveryJobThatWasBuiltOnTheOutput(t *testing.T) {
 
 func TestACopyOfAWholeBatchMustHaveLeftOutItsEarlierAlarms(t *testing.T) {
 	y := newYard(t)
-	a, b, pool := y.join("bonnie", "b", Player{Kind: Lie, Step: 2500}), y.join("clyde", "c", Player{Kind: Lie, Step: 2500}), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("bonnie", "b", Player{Kind: Lie, Step: 2500}), y.join("clyde", "c", Player{Kind: Lie, Step: 2500}), y.join(game.Referee, "pool", truthful)
 	y.do(Stage("mon", nil, Spec(Lasting, 1, 5000)))
 	y.Do(y.Grant(monday, 0))
 	y.finish(y.Job(monday), a, b)

@@ -44,7 +44,7 @@ func TestTwoRunsOfTheModuleDoNotOutvoteTheNativeBuild(t *testing.T) {
 func TestWorkersThatWereSeenToDriftAlikeAreNotEnough(t *testing.T) {
 	y := newYard(t)
 	ada, bob := y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200})
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	y.play(Lasting, ada, bob)
 	y.Cast(y.Horizon(), earlyDrift(1))
 	y.Cast(y.Horizon()+1, earlyDrift(1))
@@ -63,7 +63,7 @@ func TestAReplayOfEveryJobStopsWorkersThatDriftAlikeForTheFirstTime(t *testing.T
 	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 1, 400))
 	y.finish(job, y.join("ada", "a", Player{Kind: Drift, Step: 200}))
 	y.finish(job, y.join("bob", "b", Player{Kind: Drift, Step: 200}))
-	y.drain(y.join(ledger.Referee, "pool", truthful), y.join("cy", "c", truthful))
+	y.drain(y.join(game.Referee, "pool", truthful), y.join("cy", "c", truthful))
 	if root, _ := Replay(job.Spec); !bytes.Equal(job.Result.GetRoot(), root) {
 		t.Error(Describe(job))
 	}
@@ -89,10 +89,10 @@ func TestABadReplayThatFallsSilentOverrulesNobody(t *testing.T) {
 	y := newYard(t)
 	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 1, 400))
 	y.finish(y.finish(job, y.join("north", "n", truthful)), y.join("south", "s", truthful))
-	bad := y.give(job, y.join(ledger.Referee, "bad", Player{Kind: Flip, Step: 200}))
+	bad := y.give(job, y.join(game.Referee, "bad", Player{Kind: Flip, Step: 200}))
 	y.Do(y.Run(bad))
 	y.do(&ledgerpb.Silence{Attempt: bad.Id, Serial: bad.Serial})
-	if y.drain(y.join(ledger.Referee, "pool", truthful)); !game.Agreed(job) || bad.Refuted == nil {
+	if y.drain(y.join(game.Referee, "pool", truthful)); !game.Agreed(job) || bad.Refuted == nil {
 		t.Error(Describe(job))
 	}
 }
@@ -105,7 +105,7 @@ func TestAnOwnerThatHasMovedToAnotherPartyEscapesNoRecall(t *testing.T) {
 	}
 	p := newPlot(t, Lasting)
 	move(p.yard, "bonnie", "clyde")
-	if p.again(p.audit(1), p.pool); !ledger.Recalled(p.job(2)) {
+	if p.again(p.audit(1), p.pool); !game.Recalled(p.job(2)) {
 		t.Error("after a suspension:", Describe(p.job(2)))
 	}
 
@@ -162,7 +162,7 @@ func TestAnAlarmIsRaisedWithoutTheReplayThatCannotBeHad(t *testing.T) {
 	} {
 		p := newPlot(t, Lasting)
 		p.catchBonnie()
-		if job := p.again(1, p.north); job.Alarm || !ledger.Recalled(job) {
+		if job := p.again(1, p.north); job.Alarm || !game.Recalled(job) {
 			t.Fatal(Describe(job))
 		}
 		if fail(p); !p.job(1).Alarm {
@@ -200,7 +200,7 @@ func TestAConvictionRecallsAColludersLieFromLongAgo(t *testing.T) {
 	m.pass(25 * time.Hour)
 	m.work(eve, 300)
 	m.Cast(m.Horizon(), colluder)
-	if m.work(eve, 1); !ledger.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
+	if m.work(eve, 1); !game.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
 		t.Error(Describe(won))
 	}
 }
@@ -209,7 +209,7 @@ func TestASuspensionRecallsAColludersLieFromLongAgo(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.pass(25 * time.Hour)
 	p.play(Lasting, p.bonnie, p.clyde)
-	if p.again(p.audit(3), p.pool); !ledger.Recalled(p.job(1)) {
+	if p.again(p.audit(3), p.pool); !game.Recalled(p.job(1)) {
 		t.Error(Describe(p.job(1)))
 	}
 }
@@ -241,7 +241,7 @@ func wantOlderLieRecalled(t *testing.T, kind string) {
 	won := m.finish(m.begin(eve), m.join("mal", "m", colluder))
 	m.pass(25 * time.Hour)
 	m.Cast(m.Horizon(), Player{Kind: kind, Step: 200})
-	if m.finish(m.work(eve, 1), m.join(ledger.Referee, "pool", truthful)); !ledger.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
+	if m.finish(m.work(eve, 1), m.join(game.Referee, "pool", truthful)); !game.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
 		t.Error(Describe(won))
 	}
 }
@@ -291,13 +291,13 @@ func TestABadReplayAndAWorkerWithItsFaultOutvoteNobody(t *testing.T) {
 	y.finish(job, y.join("ada", "a", Player{Kind: Drift, Step: 200}))
 	honest := y.give(job, y.join("bob", "b", truthful))
 	y.do(&ledgerpb.Miss{Attempt: honest.Id})
-	bad := y.give(job, y.join(ledger.Referee, "bad", Player{Kind: Drift, Step: 200}))
+	bad := y.give(job, y.join(game.Referee, "bad", Player{Kind: Drift, Step: 200}))
 	y.Do(y.Run(honest), y.Run(bad))
 	if game.Awaited(bad.Attempt) { // it answers first
 		y.Do(y.Answer(bad))
 	}
 	y.answerAll(job)
-	y.drain(y.join(ledger.Referee, "pool", truthful))
+	y.drain(y.join(game.Referee, "pool", truthful))
 	if root, _ := Replay(job.Spec); !bytes.Equal(job.Result.GetRoot(), root) || honest.Refuted != nil {
 		t.Error(Describe(job))
 	}
@@ -306,7 +306,7 @@ func TestABadReplayAndAWorkerWithItsFaultOutvoteNobody(t *testing.T) {
 func TestWorkersThatWereSeenToDriftApartAreNotEnough(t *testing.T) {
 	y := newYard(t)
 	ada, bob := y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200})
-	north, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, pool := y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful)
 	y.play(Lasting, ada, bob)
 	for _, drifter := range []*ledger.Worker{ada, bob} {
 		y.Cast(y.Horizon(), earlyDrift(1)) // which recalls nothing by itself
@@ -324,7 +324,7 @@ func TestAnAuditSuspendsNoDriftersThatWereNeverInADispute(t *testing.T) {
 	y := newYard(t)
 	y.play(Lasting, y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200}))
 	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}})
-	if y.drain(y.join(ledger.Referee, "pool", truthful)); y.Owner("ada").Suspended {
+	if y.drain(y.join(game.Referee, "pool", truthful)); y.Owner("ada").Suspended {
 		t.Error("an honest owner is suspended:", Describe(y.job(1)))
 	}
 }

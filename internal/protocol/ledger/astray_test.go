@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -19,7 +20,7 @@ func (y *yard) threeLegs(nature Nature, startBytes uint64, pair Player) *ledger.
 	for range 3 {
 		y.again(1, bonnie, clyde)
 	}
-	return y.join(ledger.Referee, "pool", truthful)
+	return y.join(game.Referee, "pool", truthful)
 }
 
 func (y *yard) wantSettled(alarm bool) {
@@ -89,7 +90,7 @@ func TestTheRecallOfAnOlderExecutablesLaterLegBeginsAtItsFirst(t *testing.T) {
 	for y.job(1).Result == nil {
 		y.again(1, ada, bob)
 	}
-	pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
+	pool := y.upgrade(y.join(game.Referee, "pool", truthful))[0]
 	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}})
 	if first := ledger.ReadFirstLeg(y.Store, y.job(1)); y.Needs(y.job(1)).Replay || !y.Needs(first).Replay {
 		t.Fatal("the last leg is replayed from a state of the old jail:", Describe(y.job(1)))

@@ -56,7 +56,7 @@ func TestAConvictionRecallsALieBehindAnyNumberOfHonestResults(t *testing.T) {
 	}
 	m.finish(m.Job(ledger.JobID{Batch: 1, Index: 4000}), m.south)
 	m.Ledger = ledger.Load(m.Store)
-	if m.leaderRecallsMore(); !ledger.Recalled(m.job(2)) || !m.again(2, m.south).Alarm {
+	if m.leaderRecallsMore(); !game.Recalled(m.job(2)) || !m.again(2, m.south).Alarm {
 		t.Error(Describe(m.job(2)))
 	}
 }
@@ -116,7 +116,7 @@ func TestAReinstatedConvictsEarlierWordEndsNoRecall(t *testing.T) {
 	m.work(eve, 1)
 	m.measure(eve, pb.Action_ACTION_REINSTATE)
 	m.finish(m.Job(ledger.JobID{Batch: 1, Index: 4000}), m.south)
-	if m.leaderRecallsMore(); !ledger.Recalled(m.job(won.Batch)) {
+	if m.leaderRecallsMore(); !game.Recalled(m.job(won.Batch)) {
 		t.Error(Describe(m.job(won.Batch)))
 	}
 }
@@ -132,7 +132,7 @@ func TestAResultInABacklogIsNotFinal(t *testing.T) {
 	holdOn := func(id ledger.JobID) report.Hold {
 		return report.NewRecalls(m.Store).In(ledger.ReadBatchByID(m.Store, id.Batch)).Of(ledger.ReadJob(m.Store, id))
 	}
-	if ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+	if game.Recalled(ledger.ReadJob(m.Store, won)) {
 		t.Fatal("the lie is in no backlog")
 	}
 	if holdOn(won) != report.Open || holdOn(others) != report.Free {
@@ -150,7 +150,7 @@ func TestAConvictionInARecallRecallsItsWorkersResults(t *testing.T) {
 	if m.want(eve, "convicted"); m.holds(1, report.Open) == 0 {
 		t.Error("the batch does not wait for the recall")
 	}
-	if m.leaderRecallsMore(); !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+	if m.leaderRecallsMore(); !game.Recalled(ledger.ReadJob(m.Store, won)) {
 		t.Fatal(Describe(ledger.ReadJob(m.Store, won)))
 	}
 
@@ -177,7 +177,7 @@ func TestOtherWorkHoldsUpABacklogOnlyForAnHour(t *testing.T) {
 	m.work(good, 1)
 	m.finish(m.finish(m.work(good, 1), eve), m.south)
 	for _, want := range []bool{false, true} {
-		if m.leaderRecallsMore(); ledger.Recalled(ledger.ReadJob(m.Store, won)) != want {
+		if m.leaderRecallsMore(); game.Recalled(ledger.ReadJob(m.Store, won)) != want {
 			t.Error(want, Describe(ledger.ReadJob(m.Store, won)))
 		}
 		m.pass(time.Hour)
@@ -199,10 +199,10 @@ func TestNoBatchIsWholeWhileItsRefutedVoucherIsAway(t *testing.T) {
 	if m.Do(m.Answer(witness)); !liar.Exposed || m.holds(won.Batch, report.Open) == 0 {
 		t.Error("nothing holds back its older lie, after", Describe(lost))
 	}
-	third := m.give(lost, m.join(ledger.Referee, "pool", truthful))
+	third := m.give(lost, m.join(game.Referee, "pool", truthful))
 	m.Do(m.Run(third))
 	m.Do(m.Answer(third))
-	if !game.Agreed(lost) || !game.Awaited(liar) || !ledger.Recalled(m.job(won.Batch)) {
+	if !game.Agreed(lost) || !game.Awaited(liar) || !game.Recalled(m.job(won.Batch)) {
 		t.Error(Describe(lost), Describe(m.job(won.Batch)))
 	}
 }
@@ -222,7 +222,7 @@ func TestAWorkerThatItsProgramHasFramedHoldsUpNoOldBatchAfterwards(t *testing.T)
 
 func TestBlockedRecallsOpenWhenTheirVouchersAreFoundToHaveHeldAWrongResult(t *testing.T) {
 	y := newYard(t)
-	a, b, pool := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder), y.join(game.Referee, "pool", truthful)
 	y.play(Lasting, a, b)
 	y.play(Lasting, a, b)
 	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200})
@@ -231,7 +231,7 @@ func TestBlockedRecallsOpenWhenTheirVouchersAreFoundToHaveHeldAWrongResult(t *te
 	if y.do(&ledgerpb.GiveUp{Batch: 2, After: 2}); y.job(2).Recall != pb.Recall_RECALL_BLOCKED { // as when no trusted worker is online
 		t.Fatal(Describe(y.job(2)))
 	}
-	if !y.again(y.audit(1), pool).Alarm || !ledger.Recalled(y.job(2)) || !y.again(2, pool).Alarm {
+	if !y.again(y.audit(1), pool).Alarm || !game.Recalled(y.job(2)) || !y.again(2, pool).Alarm {
 		t.Error(Describe(y.job(1)), Describe(y.job(2)))
 	}
 }
@@ -263,7 +263,7 @@ func TestAnAuditEndsIfItsJobInheritsAnAlarmAndIsWrongItself(t *testing.T) {
 	p.Do(p.Grant(id, 0))
 	p.finish(p.Job(id), p.join("ada", "a", colluder), p.join("cyd", "c", colluder))
 	p.audit(id.Batch)
-	if p.again(p.audit(1), p.pool); !p.job(id.Batch).Alarm || !ledger.Recalled(p.job(id.Batch)) {
+	if p.again(p.audit(1), p.pool); !p.job(id.Batch).Alarm || !game.Recalled(p.job(id.Batch)) {
 		t.Fatal(Describe(p.job(id.Batch)))
 	}
 	if job := p.again(id.Batch, p.pool); job.Recall != pb.Recall_RECALL_REFUTED {
@@ -287,7 +287,7 @@ func TestALargeAuditHoldsUpNoBacklog(t *testing.T) {
 	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
 	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south) // it is convicted in a recall
 	m.pass(time.Hour)
-	if m.leaderRecallsMore(); m.Batch(1).OpenRecalls < audited || !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+	if m.leaderRecallsMore(); m.Batch(1).OpenRecalls < audited || !game.Recalled(ledger.ReadJob(m.Store, won)) {
 		t.Error(m.Batch(1).OpenRecalls, Describe(ledger.ReadJob(m.Store, won)))
 	}
 }
@@ -299,7 +299,7 @@ func TestAPausedBatchHoldsUpNoBacklog(t *testing.T) {
 	m.finish(m.work(m.join("cloud", "bad", colluder), 1), m.south)
 	m.finish(m.finish(m.work(m.join("cloud", "good", truthful), 1), eve), m.south)
 	for _, want := range []bool{false, true} {
-		if m.leaderRecallsMore(); ledger.Recalled(ledger.ReadJob(m.Store, won)) != want {
+		if m.leaderRecallsMore(); game.Recalled(ledger.ReadJob(m.Store, won)) != want {
 			t.Error(want, Describe(ledger.ReadJob(m.Store, won)))
 		}
 		m.do(&ledgerpb.Pause{Batch: 1, Reason: "ada asked for it"})

@@ -24,7 +24,7 @@ func (y *yard) dropAll(batch uint32) {
 
 func TestOneBadReplayRefutesNoTrueResultOfADroppedBatch(t *testing.T) {
 	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	y.play(Lasting, y.join("north", "n", truthful), y.join("south", "s", truthful))
 	y.dropAll(1)
 	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 200})
@@ -44,7 +44,7 @@ func TestAnAuditStillFindsAWrongResultOfADroppedBatch(t *testing.T) {
 func TestAPoolsReplayStopsCountingOnceItHasBeenBarred(t *testing.T) {
 	for _, reinstated := range []bool{false, true} {
 		y := newYard(t)
-		mole, pool := y.join(ledger.Referee, "mole", colluder), y.join(ledger.Referee, "pool", truthful)
+		mole, pool := y.join(game.Referee, "mole", colluder), y.join(game.Referee, "pool", truthful)
 		job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 99, 400))
 		y.finish(y.finish(job, y.join("bonnie", "b", colluder)), y.join("clyde", "c", colluder))
 		y.Do(y.Run(y.give(job, mole)))
@@ -63,7 +63,7 @@ func TestAPoolsReplayStopsCountingOnceItHasBeenBarred(t *testing.T) {
 
 func TestAReinstatedPoolMakesItsOwnReplayAgain(t *testing.T) {
 	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 99, 400))
 	y.finish(y.finish(job, y.join("north", "n", truthful)), y.join("south", "s", truthful))
 	y.Do(y.Run(y.give(job, pool)))
@@ -77,14 +77,14 @@ func TestAReinstatedPoolMakesItsOwnReplayAgain(t *testing.T) {
 // Such a run belongs to no party, so nobody can stake anything on it.
 func TestAPoolThatIsBarredAndThenCannotAnswerStopsNoNode(t *testing.T) {
 	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 99, 400))
 	y.finish(y.finish(job, y.join("north", "n", truthful)), y.join("south", "s", truthful))
 	replay := y.give(job, pool)
 	y.Do(y.Run(replay))
 	y.measure(pool, pb.Action_ACTION_QUARANTINE)
 	y.do(&ledgerpb.Answered{Attempt: replay.Id, Serial: replay.Serial, Finding: &pb.Finding{Excuse: "the program failed"}})
-	if y.drain(y.join(ledger.Referee, "second", truthful)); !replay.Unanswerable || replay.Staked || !game.Agreed(job) {
+	if y.drain(y.join(game.Referee, "second", truthful)); !replay.Unanswerable || replay.Staked || !game.Agreed(job) {
 		t.Error(Describe(job))
 	}
 }
@@ -113,7 +113,7 @@ func TestAReportStillDoubtsWhatAWorkerDidBeforeItWasReinstated(t *testing.T) {
 		if y.play(Lasting, north, south); gather(2).Doubtful != 0 || len(gather(2).Workers) != 0 {
 			t.Error(name, "a later result is doubted:", gather(2))
 		}
-		if y.again(y.audit(1), y.join(ledger.Referee, "pool", truthful)); gather(1).Doubtful != 0 {
+		if y.again(y.audit(1), y.join(game.Referee, "pool", truthful)); gather(1).Doubtful != 0 {
 			t.Error(name, "an audit does not clear it:", gather(1))
 		}
 	}

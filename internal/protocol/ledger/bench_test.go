@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -41,7 +42,7 @@ func logOfBatch(b *testing.B, jobs int, first Player) (log []ledger.Entry) {
 		log = append(log, e)
 	}
 	table.Do(Command(Stage("night", &pb.BatchOptions{}, specs...)))
-	checkers := []uint32{table.Seat("north", "w", Player{Kind: Honest}), table.Seat("south", "w", Player{Kind: Honest}), table.Seat(ledger.Referee, "w", Player{Kind: Honest})}
+	checkers := []uint32{table.Seat("north", "w", Player{Kind: Honest}), table.Seat("south", "w", Player{Kind: Honest}), table.Seat(game.Referee, "w", Player{Kind: Honest})}
 	for i := range jobs {
 		id := ledger.JobID{Batch: 1, Index: uint32(i)}
 		for _, w := range append([]uint32{table.Seat("east", fmt.Sprint(i), first)}, checkers...) {

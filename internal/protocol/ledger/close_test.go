@@ -80,7 +80,7 @@ func TestAFinishIsNoReplayForATrustedShareOrAnAudit(t *testing.T) {
 	for _, share := range []float64{0, 1} {
 		l := newLoss(t, truthful, &pb.BatchOptions{TrustedShare: share})
 		l.Do(l.Run(l.grantFinish()))
-		if l.answerAll(l.job); game.Agreed(l.job) != (share == 0) || slices.Contains(l.job.Result.GetOwners(), ledger.Referee) {
+		if l.answerAll(l.job); game.Agreed(l.job) != (share == 0) || slices.Contains(l.job.Result.GetOwners(), game.Referee) {
 			t.Error(Describe(l.job))
 		}
 		if l.audit(1); !l.Needs(l.Job(theJob)).Replay {
@@ -95,7 +95,7 @@ func TestAResultIsRecalledWithItsFinisher(t *testing.T) {
 	l.answerAll(l.job)
 	l.Cast(l.Horizon(), liar)
 	l.finish(l.start(l.trusted, l.seat("west", truthful)))
-	if job := l.Job(theJob); l.trusted.Faults != 1 || job == nil || !ledger.Recalled(job) || !l.Needs(job).Replay {
+	if job := l.Job(theJob); l.trusted.Faults != 1 || job == nil || !game.Recalled(job) || !l.Needs(job).Replay {
 		t.Error(Describe(ledger.ReadJob(l.Store, theJob)))
 	}
 }
@@ -148,7 +148,7 @@ func TestATrustedRunOfACancelledJobNeedOnlyBearOutWhatWasSigned(t *testing.T) {
 		}
 		l.do(TimeOut(l.give(job, l.seat("north", truthful)).Id))
 		l.do(&ledgerpb.CancelJob{Batch: 1})
-		replay := l.give(job, l.seat(ledger.Referee, truthful))
+		replay := l.give(job, l.seat(game.Referee, truthful))
 		closing := l.Leave(replay, c.replayed)
 		closing.Reason = ledgerpb.Close_REASON_LATE
 		stopped := game.HasCheckedEnough(job, replay.Attempt, closing.Prefix.Outline)
@@ -181,7 +181,7 @@ func TestAGambleThatIsLostAsAnHeirRecallsWhatItsMachineHasWon(t *testing.T) {
 	layout, _ := trace.LayoutOf(job.Spec)
 	l.do(l.Leave(l.give(job, pawn), len(layout.Sections())-1))
 	l.finish(l.finish(job, heir), l.seat("north", truthful))
-	if won := ledger.ReadJob(l.Store, theJob); !game.WrongByInheritance(job, job.Attempts[1]) || !ledger.Recalled(won) {
+	if won := ledger.ReadJob(l.Store, theJob); !game.WrongByInheritance(job, job.Attempts[1]) || !game.Recalled(won) {
 		t.Errorf("%s, after %s", Describe(won), Describe(job))
 	}
 }

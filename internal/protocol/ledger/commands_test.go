@@ -55,14 +55,14 @@ func playEveryCommand(t *testing.T, seed uint64) {
 		switch {
 		case o == "bonnie" || o == "clyde":
 			p = lie
-		case o == ledger.Referee && r.IntN(6) == 0:
+		case o == game.Referee && r.IntN(6) == 0:
 			p = lie
-		case o != ledger.Referee && r.IntN(4) == 0:
+		case o != game.Referee && r.IntN(4) == 0:
 			p = Player{Kind: kinds[r.IntN(len(kinds))], Step: -1, Seed: r.Uint64N(3), Spares: 0.3}
 		}
 		workers = append(workers, y.Seat(o, fmt.Sprint("w", len(workers)), p))
 	}
-	for _, o := range append(slices.Concat(owners, owners[:r.IntN(3)]), ledger.Referee) {
+	for _, o := range append(slices.Concat(owners, owners[:r.IntN(3)]), game.Referee) {
 		seat(o)
 	}
 	var batches uint32
@@ -141,7 +141,7 @@ func playEveryCommand(t *testing.T, seed uint64) {
 					add(old[r.IntN(len(old))])
 				}
 			case 20:
-				seat(append(owners, ledger.Referee)[r.IntN(len(owners)+1)])
+				seat(append(owners, game.Referee)[r.IntN(len(owners)+1)])
 			case 22:
 				if len(blobs) > 0 {
 					d := blobs[r.IntN(len(blobs))]

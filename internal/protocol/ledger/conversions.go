@@ -150,7 +150,7 @@ func recordWhoWasFoundWrong(u *upgrade) {
 	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
 		// An earlier upgrade has started the job again, and spared none of these.
 		culprits := slices.DeleteFunc(slices.Clone(job.EarlierAttempts), func(a *ledgerpb.Attempt) bool {
-			return !game.AtFault(a) && (!a.Exposed || ReadWorker(w, a.Worker).Owner == Referee)
+			return !game.AtFault(a) && (!a.Exposed || ReadWorker(w, a.Worker).Owner == game.Referee)
 		})
 		for _, a := range job.Attempts {
 			if culprit := trust.FoundWrong(storedWorkers{w}, job, a); culprit != nil {

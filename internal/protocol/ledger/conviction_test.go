@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -69,7 +70,7 @@ func (y *yard) longJobIn(prefix string) *ledgerpb.Job {
 
 // exposeInIce has an audit in the lab "ice" find a wrong result of the owners north and south.
 func (y *yard) exposeInIce() (a, b, pool *ledger.Worker) {
-	a, b, pool = y.join("north", "a", unseen), y.join("south", "b", unseen), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool = y.join("north", "a", unseen), y.join("south", "b", unseen), y.join(game.Referee, "pool", truthful)
 	y.convictAndReinstate(a)
 	y.convictAndReinstate(b)
 	for _, w := range []*ledger.Worker{a, b} {
@@ -98,7 +99,7 @@ func TestAWrongResultOfAStepFunctionHasItsOwnersDoubtedAndBarsThemNowhere(t *tes
 func TestWhatADoubtedOwnerChecksIsRecalled(t *testing.T) {
 	y := newYard(t)
 	y.exposeInIce()
-	if job := y.finish(y.longJobIn("ocean:"), y.join("east", "e", unseen), y.join("north", "other", unseen)); !ledger.Recalled(job) {
+	if job := y.finish(y.longJobIn("ocean:"), y.join("east", "e", unseen), y.join("north", "other", unseen)); !game.Recalled(job) {
 		t.Error(Describe(job))
 	}
 }
@@ -179,7 +180,7 @@ func TestAColluderThatOneLabHasExposedClearsNoRecallInAnother(t *testing.T) {
 	y := newYard(t)
 	id := ledger.IDOf(y.finish(y.longJobIn("ocean:"), y.join("north", "first", unseen), y.join("east", "hidden", unseen)))
 	_, exposed, pool := y.exposeInIce()
-	if job := y.finish(y.Job(id), exposed); !ledger.Recalled(y.job(id.Batch)) {
+	if job := y.finish(y.Job(id), exposed); !game.Recalled(y.job(id.Batch)) {
 		t.Fatalf("its word has ended the recall of %s", Describe(job))
 	}
 	if job := y.finish(y.Job(id), pool); !ledger.Alarmed(y.Store, id) {
@@ -231,7 +232,7 @@ func TestAConvictionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
 func TestARecallOfAResultThatEveryPartyVouchedForGetsAReplay(t *testing.T) {
 	y := newYard(t)
 	north, south, east := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("east", "e", truthful)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	job := y.start(north, south)
 	y.do(&ledgerpb.Miss{Attempt: job.Attempts[1].Id})
 	if y.finish(job, east); len(y.job(1).Result.GetOwners()) != 3 {

@@ -17,7 +17,7 @@ func (l *Ledger) Dealable(job *ledgerpb.Job) bool {
 
 // DealOf returns the deal of some tickets over as many [Ledger.Dealable] jobs of one batch.
 func (l *Ledger) DealOf(jobs []*ledgerpb.Job, tickets []string) draw.Deal {
-	d := draw.Deal{Tickets: l.Ranks(tickets).places, Weights: l.Weights(jobs[0], &ledgerpb.Attempt{Party: Referee}), Share: DrawShare(l.batchOf(jobs[0]))}
+	d := draw.Deal{Tickets: l.Ranks(tickets).places, Weights: l.Weights(jobs[0], &ledgerpb.Attempt{Party: game.Referee}), Share: DrawShare(l.batchOf(jobs[0]))}
 	for _, job := range jobs {
 		d.Firsts = append(d.Firsts, l.Party(job.Attempts[0].Party).Place())
 	}

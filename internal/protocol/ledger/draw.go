@@ -18,7 +18,7 @@ import (
 // fools the scheduler can change the odds.
 
 // Checkable returns the attempts whose root a draw could now be held to check. If there are none, a prefix will do.
-func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt { return l.gameOf(job).Checkable() }
+func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt { return l.GameOf(job).Checkable() }
 
 // A Ranking is the order in which the leader would have parties drawn. It holds only until a party or a weight changes.
 type Ranking struct {
@@ -46,7 +46,7 @@ func (l *Ledger) Ranks(names []string) *Ranking {
 // so that one costs no more for many parties than for few.
 func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) (*draw.Line, []draw.Move) {
 	var moves []draw.Move
-	line, against := &r.everyone, Referee
+	line, against := &r.everyone, game.Referee
 	bar := func(name string) {
 		switch p := l.Party(name); {
 		case p == nil || l.mayBeDrawn(job, checked, name):
@@ -89,7 +89,7 @@ func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 
 }
 
 func (l *Ledger) mayBeDrawn(job *ledgerpb.Job, checked *ledgerpb.Attempt, party string) bool {
-	return checked != nil && l.Independent(checked.Party, party) || checked == nil && !l.Barred(job, party)
+	return checked != nil && l.Independent(checked.Party, party) || checked == nil && !l.GameOf(job).Barred(party)
 }
 
 // DrawShare returns the share of the weight that a batch's draws are held among.
@@ -109,7 +109,7 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 		return list.Cut(list.FirstTier(), share)
 	}
 	list, ok := list.Cut(list.Total, share)
-	if !ok && l.gameOf(job).BelievedReplay() != nil {
+	if !ok && l.GameOf(job).BelievedReplay() != nil {
 		// No lie can stand beside a trusted replay, so there are no odds to keep, and any party will do.
 		return list.Cut(list.Ranked, share)
 	}
@@ -126,7 +126,7 @@ func (l *Ledger) appendSetbacks(moves []draw.Move, job *ledgerpb.Job, ranking *R
 		}
 	}
 	for name, tier := range tiers { // the line sorts them
-		if l.LeftOut(job, name) {
+		if game.LeftOut(job, name, l.ClockMs()) {
 			tier = draw.LeftOut
 		}
 		if p := l.Party(name); p != nil {
@@ -148,7 +148,7 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 		if job == nil {
 			continue
 		}
-		checked, ok := t.gameOf(job).TakesDraw(want.After, want.Checks)
+		checked, ok := t.GameOf(job).TakesDraw(want.After, want.Checks)
 		if !ok {
 			continue
 		}

@@ -20,7 +20,7 @@ import (
 func (l *Ledger) plainShortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking []int) []int {
 	weights, times := l.Weights(job, checked), game.Failures(job)
 	failed := func(i int) int { return times[l.Parties()[i].Name] }
-	ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || l.LeftOut(job, l.Parties()[i].Name) })
+	ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || game.LeftOut(job, l.Parties()[i].Name, l.ClockMs()) })
 	slices.SortStableFunc(ranking, func(i, j int) int { return failed(i) - failed(j) })
 	if last := func(i int) bool { return lastForRecalls(l.Parties()[i]) }; job.Result != nil {
 		ranking = append(slices.DeleteFunc(slices.Clone(ranking), last), slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return !last(i) })...)
@@ -44,7 +44,7 @@ func (l *Ledger) plainShortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ra
 		return lay(func(i int) bool { return slices.Contains(ranking, i) && failed(i) == failed(ranking[0]) })
 	}
 	points := lay(func(int) bool { return true })
-	if slices.Contains(points, draw.StandIn) && l.gameOf(job).BelievedReplay() != nil {
+	if slices.Contains(points, draw.StandIn) && l.GameOf(job).BelievedReplay() != nil {
 		return lay(func(i int) bool { return slices.Contains(ranking, i) })
 	}
 	return points
@@ -59,7 +59,7 @@ func ledgerOfParties(r *rand.Rand, parties int, share float64) (l *Ledger, names
 		counters: &ledgerpb.Counters{}, batches: map[uint32]*Batch{0: {Batch: &ledgerpb.Batch{Options: &pb.BatchOptions{DrawShare: share}}}},
 	}
 	edit := roster.Editor{Roster: l.Roster, Changed: func(proto.Message) {}, Review: func(uint32) {}}
-	edit.Enrol(&ledgerpb.Enrol{Owner: Referee, Name: "node"})
+	edit.Enrol(&ledgerpb.Enrol{Owner: game.Referee, Name: "node"})
 	for _, i := range r.Perm(parties) {
 		names = append(names, fmt.Sprint("party", i))
 		edit.SetInvited(&ledgerpb.SetInvited{Party: fmt.Sprint("party", i), Slots: r.Uint32N(8)})
@@ -92,7 +92,7 @@ func TestEveryLotFallsWhereItWouldOnAPlainLine(t *testing.T) {
 			for i := range r.Uint64N(4) {
 				a := &ledgerpb.Attempt{Id: i + 1, Worker: 1 + r.Uint32N(uint32(len(l.workers))), Party: anyParty(), Root: []byte("root"), State: []pb.AttemptState{Granted, Committed, TimedOut}[r.IntN(3)]}
 				if r.IntN(4) == 0 {
-					a.Owner, a.Party, a.Worker = Referee, Referee, 1
+					a.Owner, a.Party, a.Worker = game.Referee, game.Referee, 1
 				}
 				if job.Result != nil && r.IntN(2) == 0 {
 					job.Doubted, a.VouchedAs = true, anyParty()
@@ -116,7 +116,7 @@ func TestEveryLotFallsWhereItWouldOnAPlainLine(t *testing.T) {
 				}
 				if !ok {
 					short++
-				} else if l.gameOf(job).BelievedReplay() != nil {
+				} else if l.GameOf(job).BelievedReplay() != nil {
 					replayed++
 				}
 			}

@@ -24,7 +24,7 @@ type slope struct {
 func newSlope(t *testing.T) slope {
 	s := slope{yard: newYard(t)}
 	s.ada, s.bob, s.lab = s.join("ada", "a", drifter), s.join("bob", "b", drifter), s.join("lab", "l", drifter)
-	s.north, s.pool = s.join("north", "n", truthful), s.join(ledger.Referee, "pool", truthful)
+	s.north, s.pool = s.join("north", "n", truthful), s.join(game.Referee, "pool", truthful)
 	s.measure(s.lab, pb.Action_ACTION_TRUST)
 	return s
 }
@@ -108,7 +108,7 @@ func TestWhatATrustedWorkerConfirmedIsReplayedOnceItIsSeenToDrift(t *testing.T) 
 	s.pass(25 * time.Hour)
 	s.seeDrift(s.lab)
 	for batch := range uint32(2) {
-		if job := s.job(batch + 1); !ledger.Recalled(job) || !s.Needs(job).Replay {
+		if job := s.job(batch + 1); !game.Recalled(job) || !s.Needs(job).Replay {
 			t.Error(Describe(job))
 		}
 	}
@@ -124,7 +124,7 @@ func TestATrustedWorkerThatHasDriftedStillReplaysExecutables(t *testing.T) {
 	}
 	before := run(1)
 	s.seeDrift(s.lab)
-	if after := run(2); s.job(before.Batch).Recall != 0 || !game.Agreed(after) || after.Attempts[1].Owner != ledger.Referee {
+	if after := run(2); s.job(before.Batch).Recall != 0 || !game.Agreed(after) || after.Attempts[1].Owner != game.Referee {
 		t.Error(Describe(before), Describe(after))
 	}
 }
@@ -169,7 +169,7 @@ func TestADrifterThatFlipsABitInTheLastStateOfAStretchIsNotSuspended(t *testing.
 func TestAHostileStepFunctionSuspendsNoOwnerOfAMachineWithAnEarlierFault(t *testing.T) {
 	y := newYard(t)
 	framed := Player{Kind: Lie, Step: 200, Seed: 7}
-	ada, bob, pool := y.join("ada", "a", framed), y.join("bob", "b", framed), y.join(ledger.Referee, "pool", truthful)
+	ada, bob, pool := y.join("ada", "a", framed), y.join("bob", "b", framed), y.join(game.Referee, "pool", truthful)
 	y.convictAndReinstate(ada)
 	job := y.play(Lasting, bob, ada)
 	if y.audit(job.Batch); !y.again(job.Batch, pool).Alarm || y.Owner("bob").Suspended {
@@ -234,7 +234,7 @@ func TestAnAuditOfAnExecutableSuspendsBothOwners(t *testing.T) {
 	y, cheat := newYard(t), Player{Kind: Lie, Step: 20}
 	a, b := y.join("bonnie", "b", cheat), y.join("clyde", "c", cheat)
 	y.finish(y.open(nil, AsExecutable(Spec(Lasting, 2, 70), nearBound, 70)), a, b)
-	if job := y.auditWithNoVerdict(1, y.join(ledger.Referee, "pool", truthful)); !job.Alarm || y.MayWork(a) || y.MayWork(b) || a.Faults+b.Faults > 0 {
+	if job := y.auditWithNoVerdict(1, y.join(game.Referee, "pool", truthful)); !job.Alarm || y.MayWork(a) || y.MayWork(b) || a.Faults+b.Faults > 0 {
 		t.Error(Describe(job))
 	}
 }
@@ -251,7 +251,7 @@ func TestAnOwnerThatIsSparedClearsNoRecall(t *testing.T) {
 		if p.again(p.audit(1), p.pool); !before {
 			confirm()
 		}
-		if job := p.job(hidden); len(job.Attempts) != 3 || !ledger.Recalled(job) || !p.replayForAlarm(p.again(hidden, p.north), p.pool).Alarm {
+		if job := p.job(hidden); len(job.Attempts) != 3 || !game.Recalled(job) || !p.replayForAlarm(p.again(hidden, p.north), p.pool).Alarm {
 			t.Error(before, Describe(p.job(hidden)))
 		}
 	}

@@ -204,7 +204,7 @@ func markPrunedJobs(u *upgrade) {
 			game.PruneOutlines(job)
 		}
 		digest := job.Spec.GetBundle().GetSoftware().GetSha256()
-		if use := get[ledgerpb.BlobUse](w, blobs.key().bytes(digest)); use == nil || IsEarlierLeg(job) {
+		if use := get[ledgerpb.BlobUse](w, blobs.key().bytes(digest)); use == nil || game.IsEarlierLeg(job) {
 			return
 		} else if use.Uses--; use.Uses > 0 {
 			put(w, blobs.key().bytes(digest), use)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -169,7 +170,7 @@ func TestWhatWasBuiltOnADroppedResultOfSuspendedOwnersIsHeldUntilTheOperatorVouc
 	if m.pass(25 * time.Hour); !prune() {
 		t.Fatal("the inputs are kept")
 	}
-	pool := m.join(ledger.Referee, "pool", truthful)
+	pool := m.join(game.Referee, "pool", truthful)
 	m.do(Stage("wed", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
 	m.again(4, eve, mal)
 	if m.auditWithNoVerdict(4, pool); m.holds(3, report.Blocked) != 1 {
@@ -227,7 +228,7 @@ func TestDroppedResultsThatAreHeldKeepNoOtherConvictsLieFromItsAlarm(t *testing.
 		m.Cast(m.Horizon(), colluder)
 		m.again(3, w)
 	}
-	m.again(m.audit(3), m.join(ledger.Referee, "pool", truthful))
+	m.again(m.audit(3), m.join(game.Referee, "pool", truthful))
 
 	cyd := m.join("cyd", "c", colluder)
 	won := ledger.IDOf(m.finish(m.begin(cyd), m.join("dee", "d", colluder)))
@@ -238,7 +239,7 @@ func TestDroppedResultsThatAreHeldKeepNoOtherConvictsLieFromItsAlarm(t *testing.
 	for range 3 {
 		m.leaderRecallsMore()
 	}
-	if !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+	if !game.Recalled(ledger.ReadJob(m.Store, won)) {
 		t.Error(Describe(ledger.ReadJob(m.Store, won)))
 	}
 	// The suspended owners' own backlog still waits, which bounds how many such recalls there are. It counts as one.
@@ -271,7 +272,7 @@ func TestWhatWasBuiltOnADroppedResultOfAConvictAndASuspendedOwnerIsHeld(t *testi
 		}
 		m.do(Stage("wed", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
 		m.again(4, m.join("cyd", "c", colluder), mal)
-		if m.auditWithNoVerdict(4, m.join(ledger.Referee, "pool", truthful)); !convictFirst {
+		if m.auditWithNoVerdict(4, m.join(game.Referee, "pool", truthful)); !convictFirst {
 			m.work(eve, 1)
 		}
 		if m.holds(3, report.Blocked) != 1 {

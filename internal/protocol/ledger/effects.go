@@ -115,7 +115,7 @@ func (t *tx) keepOutput(job *ledgerpb.Job, output *pb.Content) {
 func (t *tx) logOutcome(job *ledgerpb.Job) {
 	b := t.batches[job.Batch]
 	t.log(outcomeStatement(b.Batch, job, t.legsUpTo, t.workerRecord))
-	if IsEarlierLeg(job) {
+	if game.IsEarlierLeg(job) {
 		t.dirtyBatches.add(b)
 		return
 	}

@@ -191,7 +191,7 @@ func TestANewKeyCannotSpeakForTheOldKeysAttempts(t *testing.T) {
 		if y.finish(job, y.join("accomplice", "a", liar)); job.Result != nil {
 			t.Fatalf("after %d answers, the honest root was outvoted: %v", answers, job)
 		}
-		if y.finish(job, y.join(ledger.Referee, "pool", truthful)); !bytes.Equal(job.Result.GetRoot(), honest.Root) {
+		if y.finish(job, y.join(game.Referee, "pool", truthful)); !bytes.Equal(job.Result.GetRoot(), honest.Root) {
 			t.Fatalf("after %d answers, the honest root lost: %v", answers, job)
 		}
 	}

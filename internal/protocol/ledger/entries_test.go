@@ -118,10 +118,10 @@ func playRandomEntries(t *testing.T, seed uint64) {
 		}
 	}
 	var ws []*ledger.Worker
-	for _, o := range []string{"north", "south", "east", "west", "lab", ledger.Referee} {
+	for _, o := range []string{"north", "south", "east", "west", "lab", game.Referee} {
 		ws = append(ws, y.join(o, o, truthful))
 	}
-	ws = append(ws, y.join("north", "x", truthful), y.join(ledger.Referee, "p2", truthful))
+	ws = append(ws, y.join("north", "x", truthful), y.join(game.Referee, "p2", truthful))
 	closing := seed&firstClosingSeed != 0
 	for i := 0; closing && i < len(ws); i++ {
 		y.enrol(ws[i].Owner, ws[i].Name, string(KeyOf(ws[i].Id).Public().(ed25519.PublicKey)), ws[i].Token)
@@ -315,8 +315,8 @@ func playRandomEntries(t *testing.T, seed uint64) {
 		y.measure(w, pb.Action_ACTION_DRAIN)
 	}
 	fresh := []*ledger.Worker{func() *ledger.Worker {
-		y.Seat(ledger.Referee, "p3", truthful)
-		return y.enrol(ledger.Referee, "p3", "p3", y.token(pb.Role_ROLE_JOIN, ledger.Referee, "anew", 0))
+		y.Seat(game.Referee, "p3", truthful)
+		return y.enrol(game.Referee, "p3", "p3", y.token(pb.Role_ROLE_JOIN, game.Referee, "anew", 0))
 	}(), y.join("f1", "f1", truthful), y.join("f2", "f2", truthful), y.join("f3", "f3", truthful)}
 	for round := range 150 {
 		y.do(&ledgerpb.Tick{ClockMs: y.ClockMs() + 3600_000})

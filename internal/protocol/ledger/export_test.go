@@ -42,7 +42,7 @@ func (l *Ledger) CheckShortcuts(store Writer) error {
 	for id, was := range ReadPendingRecalls(store, 0) {
 		// One with a run or a question is settled again when that ends.
 		if job := t.findJob(id); t.turn(job).Stale(was) && (was.Blocked || game.Idle(job)) {
-			return fmt.Errorf("the recall of job %v is noted as %v, and now lacks %+v", id, was, t.gameOf(job).Remedy())
+			return fmt.Errorf("the recall of job %v is noted as %v, and now lacks %+v", id, was, t.GameOf(job).Remedy())
 		}
 	}
 	return nil

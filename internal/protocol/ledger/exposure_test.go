@@ -153,7 +153,7 @@ func TestDoubtReachesBackToTheStartOfTheGambleThatWasLost(t *testing.T) {
 	m.finish(lost[1], m.north)
 	m.wantRecalls(1, "after the later gamble was lost")
 	m.finish(lost[0], m.north)
-	if m.wantRecalls(2, "after the earlier one was"); !ledger.Recalled(m.Job(ledger.IDOf(won[0]))) {
+	if m.wantRecalls(2, "after the earlier one was"); !game.Recalled(m.Job(ledger.IDOf(won[0]))) {
 		t.Error(Describe(won[0]))
 	}
 }
@@ -180,7 +180,7 @@ func TestPartiesThatShareAWrongRootAreBothInDoubt(t *testing.T) {
 	m := newMill(t, 10)
 	job := m.begin(m.join("cloud", "bad", colluder))
 	m.Do(m.Grant(ledger.IDOf(job), m.join("east", "bad", colluder).Id))
-	m.Do(m.Grant(ledger.IDOf(job), m.join(ledger.Referee, "pool", truthful).Id))
+	m.Do(m.Grant(ledger.IDOf(job), m.join(game.Referee, "pool", truthful).Id))
 	if m.finish(m.finish(job), m.south); !m.PartyOf("cloud").InDoubt() || !m.PartyOf("east").InDoubt() || m.Owner("east").SharedWrongRoots != 1 {
 		t.Error(Describe(job))
 	}
@@ -204,7 +204,7 @@ func TestAHostileOwnerCannotUseUpARecall(t *testing.T) {
 		m.Do(m.Grant(ledger.IDOf(job), m.join(fmt.Sprint("rogue", i), "r", truthful).Id))
 		m.do(GiveBack(m.Horizon() - 1))
 	}
-	if !m.Needs(job).Replay || ledger.Recalled(m.finish(job, m.join(ledger.Referee, "pool", truthful))) {
+	if !m.Needs(job).Replay || game.Recalled(m.finish(job, m.join(game.Referee, "pool", truthful))) {
 		t.Fatalf("want a trusted replay to end the recall of %s", Describe(job))
 	}
 }
@@ -256,7 +256,7 @@ func TestAPartyInDoubtCannotGambleBehindAnEarlierGrant(t *testing.T) {
 	m.drawFor(job, nil, liar)
 	m.Do(m.Run(ledger.Held{Attempt: job.Attempts[1], Job: job}))
 	m.drawFor(job, job.Attempts[1], m.join("east", "e", colluder))
-	if m.finish(job); len(job.Result.GetOwners()) != 3 || !ledger.Recalled(job) {
+	if m.finish(job); len(job.Result.GetOwners()) != 3 || !game.Recalled(job) {
 		t.Error(Describe(job))
 	}
 }
@@ -282,7 +282,7 @@ func TestAGambleWithNothingButADriftIsRecalledWhenAnotherIsLost(t *testing.T) {
 	m, reorder := newMill(t, 2), Player{Kind: Drift, Step: 200}
 	lost := m.begin(m.join("eve", "loser", reorder))
 	won := m.finish(m.begin(m.join("eve", "winner", reorder)), m.join("mal", "m", reorder))
-	if m.finish(lost, m.north); !ledger.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
+	if m.finish(lost, m.north); !game.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
 		t.Error("a wrong output stays:", Describe(won))
 	}
 }
@@ -292,7 +292,7 @@ func TestATrustedShareOfOnePaysNoLengthThatIsOnlyClaimed(t *testing.T) {
 	y, liar := newYard(t), Player{Kind: Unending, Step: steps}
 	job := y.open(&pb.BatchOptions{TrustedShare: 1}, AsExecutable(Spec(Lasting, 1, steps), nearBound, steps))
 	y.finish(y.finish(job, y.join("bonnie", "b", liar)), y.join("clyde", "c", liar))
-	y.drain(y.join(ledger.Referee, "pool", truthful))
+	y.drain(y.join(game.Referee, "pool", truthful))
 	y.finish(job, y.join("north", "n", truthful))
 	for _, a := range job.Attempts {
 		if paidMs, _ := ledger.Earned(job, a); !game.Agreed(job) || paidMs != 0 && a.Steps > steps {

@@ -46,7 +46,7 @@ func TestColludersFalseFailureIsRecalledAndGetsAnAlarm(t *testing.T) {
 	if job := y.play(Lasting, bonnie, y.join("clyde", "c", plotter)); job.Result.GetFailedStep() != 200 {
 		t.Fatal(Describe(job))
 	}
-	if y.play(Lasting, bonnie, north); bonnie.Faults != 1 || !ledger.Recalled(y.job(1)) {
+	if y.play(Lasting, bonnie, north); bonnie.Faults != 1 || !game.Recalled(y.job(1)) {
 		t.Fatal(Describe(y.job(1)))
 	}
 	if job := y.again(1, north); !job.Alarm || !bonnie.Doubted() || y.Owner("clyde").WrongResults != 1 {
@@ -84,7 +84,7 @@ func (y *yard) blame(workers ...*ledger.Worker) *ledgerpb.Job {
 
 func TestJobsThatNoMachineCanFinishEndAfterThreeAttemptsWithNoSuspicion(t *testing.T) {
 	y := newYard(t)
-	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)
 	for range 20 {
 		if job := y.play(Endless, north, south, pool); !strings.HasSuffix(job.Result.GetReason(), "the toy hung") {
 			t.Fatal(Describe(job))
@@ -97,7 +97,7 @@ func TestJobsThatNoMachineCanFinishEndAfterThreeAttemptsWithNoSuspicion(t *testi
 
 func TestGivingBackEndsNoJobAndBringsFewReplays(t *testing.T) {
 	y := newYard(t)
-	eve, mal, pool := y.join("eve", "e", truthful), y.join("mal", "m", truthful), y.join(ledger.Referee, "pool", truthful)
+	eve, mal, pool := y.join("eve", "e", truthful), y.join("mal", "m", truthful), y.join(game.Referee, "pool", truthful)
 	for _, job := range []*ledgerpb.Job{y.blame(eve, y.join("eve", "second", truthful), eve), y.blame(eve, pool)} {
 		if job.Result != nil || y.Needs(job).Replay {
 			t.Errorf("on one party's word: %s", Describe(job))
@@ -130,7 +130,7 @@ func TestARootThatIsRefutedOnEveryMachineEndsTheJobAndSmearsNobody(t *testing.T)
 	hidden := Player{Kind: Lie, Step: 20}
 	for _, replay := range []Player{hidden, truthful} {
 		y := newYard(t)
-		north, south, east, pool := y.join("north", "n", hidden), y.join("south", "s", hidden), y.join("east", "e", hidden), y.join(ledger.Referee, "pool", replay)
+		north, south, east, pool := y.join("north", "n", hidden), y.join("south", "s", hidden), y.join("east", "e", hidden), y.join(game.Referee, "pool", replay)
 		spec := Spec(Lasting, 1, 20)
 		spec.Bundle = &pb.Bundle{Platforms: []string{Platform}}
 		y.do(Stage("night", nil, spec))
@@ -150,7 +150,7 @@ func TestARootThatIsRefutedOnEveryMachineEndsTheJobAndSmearsNobody(t *testing.T)
 func TestAnExcuseForNotAnsweringHoldsOnlyIfATrustedReplayNeedsItToo(t *testing.T) {
 	for _, replayFails := range []bool{false, true} {
 		y := newYard(t)
-		north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+		north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)
 		job := y.start(north, south)
 		y.commit(job)
 		if y.excuse(job); job.Result != nil || !y.Needs(job).Replay {

@@ -29,7 +29,7 @@ type Worker struct {
 // speaksFor returns the owner that the worker's attempts and results name.
 func (w *Worker) speaksFor() string {
 	if w.Trusted {
-		return Referee
+		return game.Referee
 	}
 	return w.Owner
 }

@@ -21,7 +21,7 @@ type ambush struct {
 
 func newAmbush(t *testing.T) *ambush {
 	a := &ambush{mill: newMill(t, 2)}
-	a.bonnie, a.clyde, a.pool = a.join("bonnie", "b", colluder), a.join("clyde", "c", colluder), a.join(ledger.Referee, "pool", truthful)
+	a.bonnie, a.clyde, a.pool = a.join("bonnie", "b", colluder), a.join("clyde", "c", colluder), a.join(game.Referee, "pool", truthful)
 	a.job = a.begin(a.bonnie)
 	a.Draw(a.job, "north")
 	return a
@@ -144,7 +144,7 @@ func TestARecallIsNotConfirmedOverALostRun(t *testing.T) {
 	id, buck := ledger.JobID{Batch: 1}, p.join("buck", "third", colluder)
 	p.Do(p.Grant(id, p.north.Id))
 	p.do(TimeOut(p.Horizon() - 1))
-	if p.again(1, buck); len(buck.Held) == 0 || !ledger.Recalled(p.job(1)) || !p.Needs(p.Job(id)).Hearing {
+	if p.again(1, buck); len(buck.Held) == 0 || !game.Recalled(p.job(1)) || !p.Needs(p.Job(id)).Hearing {
 		t.Fatal(Describe(p.job(1)))
 	}
 	p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(p.job(1).Attempts))})
@@ -236,7 +236,7 @@ func TestNoRunIsSpentOnAJobWhileItsDisputedReplayOwesAnAnswer(t *testing.T) {
 	y := newYard(t)
 	job := y.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 1, 400))
 	y.finish(y.finish(job, y.join("north", "n", truthful)), y.join("south", "s", truthful))
-	bad := y.give(job, y.join(ledger.Referee, "bad", Player{Kind: Flip, Step: 200}))
+	bad := y.give(job, y.join(game.Referee, "bad", Player{Kind: Flip, Step: 200}))
 	y.Do(y.Run(bad))
 	if y.Do(y.Run(y.give(job, y.join("west", "w", truthful)))); y.Needs(job).Runs > 0 {
 		t.Error("the replay would overrule each further run, until the job has had all its attempts:", Describe(job))
@@ -255,7 +255,7 @@ func TestAStopForgetsNoReplayThatTheTrustedShareHasPicked(t *testing.T) {
 			won = job
 		}
 	}
-	y.drain(y.join(ledger.Referee, "pool", truthful), y.join("north", "n", truthful))
+	y.drain(y.join(game.Referee, "pool", truthful), y.join("north", "n", truthful))
 	if won = ledger.ReadJob(y.Store, ledger.IDOf(won)); !won.Alarm {
 		t.Errorf("%s, after %s", Describe(won), Describe(picked))
 	}

@@ -61,7 +61,7 @@ func TestALiarCannotLeaveALostGambleByAStagedDrift(t *testing.T) {
 	const step = 10
 	y := newYard(t)
 	eve, mal := y.join("eve", "e", colluder), y.join("mal", "m", earlyDrift(step))
-	north, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, pool := y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful)
 	spec := Spec(Lasting, 1, 400)
 	spec.Layout = &pb.Layout{StretchStates: 16, FingerprintBytes: 1} // so that a short search can forge them
 	job := y.open(&pb.BatchOptions{}, spec)
@@ -165,7 +165,7 @@ func TestADrawForAnotherRootCannotBeSavedUpToEndARecall(t *testing.T) {
 	}
 
 	y.Do(y.Run(saved))
-	y.drain(north, y.join(ledger.Referee, "pool", truthful))
+	y.drain(north, y.join(game.Referee, "pool", truthful))
 	if root, _ := Replay(job.Spec); !bytes.Equal(job.Result.GetRoot(), root) {
 		t.Errorf("want the true root: %s", Describe(job))
 	}
@@ -198,7 +198,7 @@ func TestColludersCannotLearnThatALieWillEscapeTheTrustedShare(t *testing.T) {
 // A trusted replay needs one more party to agree. Liars who rank first must not use up the job's attempts meanwhile.
 func TestARootThatAReplayOverrulesCountsAsItsPartysFailure(t *testing.T) {
 	y := newYard(t)
-	eve, north, pool := y.join("eve", "e", colluder), y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+	eve, north, pool := y.join("eve", "e", colluder), y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful)
 	job := y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400))
 	y.do(TimeOut(y.give(job, north).Id))
 	replay := y.give(job, pool)

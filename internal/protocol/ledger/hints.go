@@ -9,7 +9,7 @@ import (
 // Hints returns those that a running attempt is to give or may use, or nil.
 func (h Held) Hints() *pb.Hints {
 	switch {
-	case h.WantsHint():
+	case game.WantsHint(h.Job, h.Attempt):
 		return &pb.Hints{Attempt: h.Id, Every: h.HintEvery}
 	case game.UsesHints(h.Attempt) && game.Granted(h.Attempt):
 		return &pb.Hints{Attempt: h.Id, Given: h.Job.Hints}

@@ -57,7 +57,7 @@ func ReadJobNamed(r Reader, b *ledgerpb.Batch, name string) *ledgerpb.Job {
 func ReadJobs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
 	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		for at, job := range ReadRecords(r, b, page) {
-			if IsEarlierLeg(job) || !yield(at, job) {
+			if game.IsEarlierLeg(job) || !yield(at, job) {
 				return
 			}
 		}

@@ -12,12 +12,12 @@ import (
 
 // This file tells package game what it needs beyond a job's record. effects.go does what the game asks for.
 
-func (l *Ledger) gameOf(job *ledgerpb.Job) game.Game {
+func (l *Ledger) GameOf(job *ledgerpb.Job) game.Game {
 	return game.Game{Job: job, Host: host{l}, Trust: l.fleet()}
 }
 
 func (t *tx) turn(job *ledgerpb.Job) game.Turn {
-	return game.Turn{Game: t.gameOf(job), Clerk: clerk{t}}
+	return game.Turn{Game: t.GameOf(job), Clerk: clerk{t}}
 }
 
 // host implements [game.Host].
@@ -58,5 +58,5 @@ func (t clerk) SearchWaits(job *ledgerpb.Job) bool { return t.searchWaits(job) }
 // HasOtherHolder reports whether the output that h is asked for could be had
 // from another attempt, with nothing run again.
 func (l *Ledger) HasOtherHolder(h Held) bool {
-	return h.Purpose == game.Delivering && slices.ContainsFunc(l.gameOf(h.Job).Agreement(), game.Available)
+	return h.Purpose == game.Delivering && slices.ContainsFunc(l.GameOf(h.Job).Agreement(), game.Available)
 }

@@ -54,7 +54,7 @@ func TestAJobKeepsOnlyItsLatestHintsAndOnlyUntilItIsChecked(t *testing.T) {
 	}
 	y.Do(y.Run(first))
 	checker := y.hurry(job, "south")
-	if wantKept(ledger.MaxHintsGiven-game.MaxHints, ledger.MaxHintsGiven); len(checker.Hints().GetGiven()) != game.MaxHints {
+	if wantKept(game.MaxHintsGiven-game.MaxHints, game.MaxHintsGiven); len(checker.Hints().GetGiven()) != game.MaxHints {
 		t.Errorf("the checker has %v", checker.Hints())
 	}
 	y.Do(y.Run(checker))

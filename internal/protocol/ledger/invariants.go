@@ -8,7 +8,7 @@ import "fmt"
 // binary, and a wrong result that was handed out cannot.
 func (t *tx) assertInvariants() {
 	for _, job := range t.dirtyJobs.items {
-		if broken := t.gameOf(job).Broken(t.jobs[IDOf(job)] != nil); broken != "" {
+		if broken := t.GameOf(job).Broken(t.jobs[IDOf(job)] != nil); broken != "" {
 			panic(fmt.Sprintf("ledger: job %d of batch %d %s", job.Index, job.Batch, broken))
 		}
 	}

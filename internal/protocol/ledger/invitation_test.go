@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -176,7 +177,7 @@ func TestFreshNamesBringNoFreshGambles(t *testing.T) {
 	first := m.begin(m.volunteer(invitation, "first", "first", colluder))
 	thrown := m.finish(m.begin(m.join("pawn", "p", Player{Kind: Throw})), m.volunteer(invitation, "second", "second", colluder))
 	for _, job := range []*ledgerpb.Job{first, thrown} {
-		if m.finish(job, accomplice); !ledger.Recalled(job) {
+		if m.finish(job, accomplice); !game.Recalled(job) {
 			t.Error(Describe(job))
 		}
 	}

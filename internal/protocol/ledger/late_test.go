@@ -33,7 +33,7 @@ func TestALateTrueRootUndoesWhatABadTrustedWorkerConfirmed(t *testing.T) {
 		} else {
 			y.do(&ledgerpb.Miss{Attempt: root.Attempt})
 		}
-		bad := y.give(job, y.join(ledger.Referee, "bad", colluder))
+		bad := y.give(job, y.join(game.Referee, "bad", colluder))
 		y.Do(y.Run(bad))
 		if y.Do(y.Answer(bad)); !game.Agreed(job) || !y.allClear() {
 			t.Fatal(Describe(job))
@@ -42,7 +42,7 @@ func TestALateTrueRootUndoesWhatABadTrustedWorkerConfirmed(t *testing.T) {
 			t.Fatal("no witness is sought:", Describe(y.job(1)))
 		}
 		y.again(1, north)
-		if y.drain(y.join(ledger.Referee, "pool", truthful)); !y.job(1).Alarm || north.Faults > 0 {
+		if y.drain(y.join(game.Referee, "pool", truthful)); !y.job(1).Alarm || north.Faults > 0 {
 			t.Error(Describe(y.job(1)))
 		}
 	}
@@ -53,7 +53,7 @@ func TestATrueRootThatIsLateButBeforeTheReplayKeepsALieOut(t *testing.T) {
 	job, north, root := y.cutOff(colluder, truthful)
 	y.do(TimeOut(root.Attempt))
 	y.do(root)
-	if y.finish(job, y.join(ledger.Referee, "bad", colluder)); job.Result != nil {
+	if y.finish(job, y.join(game.Referee, "bad", colluder)); job.Result != nil {
 		t.Fatal(Describe(job))
 	}
 	y.finish(job, north)
@@ -68,9 +68,9 @@ func TestAFalseLateRootBeforeTheReplayCostsNoOtherRun(t *testing.T) {
 		y := newYard(t)
 		job, _, root := y.cutOff(truthful, liar)
 		y.Do(Command(TimeOut(root.Attempt)), Command(root))
-		trusted := y.join(map[bool]string{true: ledger.Referee, false: "lab"}[pooled], "w", truthful)
+		trusted := y.join(map[bool]string{true: game.Referee, false: "lab"}[pooled], "w", truthful)
 		y.measure(trusted, pb.Action_ACTION_TRUST)
-		if y.finish(job, trusted); !slices.Equal(job.Result.GetOwners(), []string{"bonnie", ledger.Referee}) || len(job.Attempts) != 3 {
+		if y.finish(job, trusted); !slices.Equal(job.Result.GetOwners(), []string{"bonnie", game.Referee}) || len(job.Attempts) != 3 {
 			t.Error(Describe(job))
 		}
 	}
@@ -80,7 +80,7 @@ func TestALateRootThatAgreesChangesNothing(t *testing.T) {
 	y := newYard(t)
 	job, north, root := y.cutOff(truthful, truthful)
 	y.do(TimeOut(root.Attempt))
-	y.finish(job, y.join(ledger.Referee, "pool", truthful))
+	y.finish(job, y.join(game.Referee, "pool", truthful))
 	if y.do(root); !y.allClear() || len(north.ClosedRuns) > 0 {
 		t.Error(Describe(y.job(1)))
 	}
@@ -94,7 +94,7 @@ func TestAPartysFalseLateRootsCostAJobOneReplay(t *testing.T) {
 	y.do(TimeOut(second.Attempt))
 	siblings := y.undelivered(y.give(job, y.join("north", "sibling", Player{Kind: Lie, Step: 100})))
 	y.do(TimeOut(siblings.Attempt))
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	y.finish(job, pool)
 	y.do(first)
 	if y.measure(eve, pb.Action_ACTION_DRAIN); !y.Needs(y.job(1)).Replay {
@@ -152,7 +152,7 @@ func TestALateRootThatItsOutlineDoesNotFitIsIgnored(t *testing.T) {
 	y := newYard(t)
 	job, _, root := y.cutOff(truthful, liar)
 	y.do(TimeOut(root.Attempt))
-	y.finish(job, y.join(ledger.Referee, "pool", truthful))
+	y.finish(job, y.join(game.Referee, "pool", truthful))
 	root.Outline = root.Outline[1:]
 	if y.do(root); !y.allClear() {
 		t.Error(Describe(y.job(1)))
@@ -165,7 +165,7 @@ func TestAFalseLateRootDoesNotKeepATrueOneFromBeingHeard(t *testing.T) {
 	y.do(TimeOut(falseRoot.Attempt))
 	trueRoot := y.undelivered(y.give(job, y.join("south", "s", truthful)))
 	y.do(TimeOut(trueRoot.Attempt))
-	bad := y.join(ledger.Referee, "bad", colluder)
+	bad := y.join(game.Referee, "bad", colluder)
 	y.finish(job, bad)
 	y.do(falseRoot)
 	if y.again(1, bad); !y.allClear() {
@@ -184,7 +184,7 @@ func TestALateRootOfARecallsRunIsHeard(t *testing.T) {
 	y.play(Lasting, clyde, y.join("witness", "w", truthful))
 	root := y.undelivered(y.give(y.Job(theJob), y.join("north", "n", truthful)))
 	y.do(TimeOut(root.Attempt))
-	bad := y.join(ledger.Referee, "bad", colluder)
+	bad := y.join(game.Referee, "bad", colluder)
 	if job := y.again(1, bad); job.Recall != pb.Recall_RECALL_CONFIRMED {
 		t.Fatal(Describe(job))
 	}

@@ -72,7 +72,7 @@ func TestAJobThatNeedsAReplayEndsOnceItsAttemptsAreUsedUp(t *testing.T) {
 	y := newYard(t)
 	y.do(Stage("night", &pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 0, 20)))
 	y.again(1, y.join("north", "n", truthful), y.join("south", "s", truthful))
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	for range game.MaxAttempts - 2 {
 		y.Do(y.Grant(ledger.JobID{Batch: 1}, pool.Id))
 		y.do(TimeOut(y.Horizon() - 1))
@@ -111,7 +111,7 @@ func TestATrustedReplayThatIsRefutedDoesNotCountAsOne(t *testing.T) {
 	y := newYard(t)
 	y.do(Stage("night", &pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 0, 20)))
 	y.again(1, y.join("north", "n", truthful), y.join("south", "s", truthful))
-	job := y.again(1, y.join(ledger.Referee, "broken", Player{Kind: Flip, Step: 5}))
+	job := y.again(1, y.join(game.Referee, "broken", Player{Kind: Flip, Step: 5}))
 	if job.Result != nil || !y.Needs(y.Job(ledger.IDOf(job))).Replay {
 		t.Error(Describe(job))
 	}

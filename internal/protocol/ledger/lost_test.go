@@ -68,7 +68,7 @@ func (c chain) wantParked(parked bool) {
 
 func TestALostOutputParksItsUsersUntilAnybodyComputesItAgain(t *testing.T) {
 	c := newChain(t)
-	pool := c.join(ledger.Referee, "pool", truthful)
+	pool := c.join(game.Referee, "pool", truthful)
 	c.setLost("restart", true)
 	c.wantParked(true)
 	if c.Do(c.Grant(tuesday, c.south.Id), c.Grant(tuesday, pool.Id)); len(c.north.Held)+len(c.south.Held)+len(pool.Held) > 0 || c.north.SuspicionMilli > 0 {
@@ -89,7 +89,7 @@ func TestALostOutputParksItsUsersUntilAnybodyComputesItAgain(t *testing.T) {
 
 func TestALieInARecomputationRaisesNoAlarmAndRestoresNothing(t *testing.T) {
 	c := newChain(t)
-	rogue, pool := c.join("rogue", "r", colluder), c.join(ledger.Referee, "pool", truthful)
+	rogue, pool := c.join("rogue", "r", colluder), c.join(game.Referee, "pool", truthful)
 	c.setLost("restart", true)
 	c.deliver(rogue, "restart")
 	c.wantParked(true)
@@ -125,14 +125,14 @@ func TestABlobThatTurnsUpEndsTheRecallAndTheSchedulerHearsOfIt(t *testing.T) {
 func TestADroppedOutputIsComputedAgainOnlyWhileAJobUsesIt(t *testing.T) {
 	c := newChain(t)
 	c.do(&ledgerpb.Drop{Batch: 1})
-	if c.setLost("restart", true); !ledger.Recalled(c.job(1)) {
+	if c.setLost("restart", true); !game.Recalled(c.job(1)) {
 		t.Fatal(Describe(c.job(1)))
 	}
 	c.do(&ledgerpb.Stop{Batch: 2})
 	c.Applied = nil // each Drop is a further step, so it is no repeat
 	c.pass(24 * time.Hour)
 	c.do(&ledgerpb.Drop{Batch: 2})
-	if c.do(&ledgerpb.Drop{Batch: 2}); ledger.Recalled(c.job(1)) || ledger.ReadLost(c.Store) != nil {
+	if c.do(&ledgerpb.Drop{Batch: 2}); game.Recalled(c.job(1)) || ledger.ReadLost(c.Store) != nil {
 		t.Error(Describe(c.job(1)))
 	}
 }
@@ -167,7 +167,7 @@ func TestDroppingALostOutputWhoseRecallIsBlockedReleasesItOnce(t *testing.T) {
 
 func TestAWrongOutputIsStillNeededByAJobThatHasUploadedTheSameBytes(t *testing.T) {
 	c := chain{yard: unaudited(t)}
-	bonnie, clyde, pool := c.join("bonnie", "b", colluder), c.join("clyde", "c", colluder), c.join(ledger.Referee, "pool", truthful)
+	bonnie, clyde, pool := c.join("bonnie", "b", colluder), c.join("clyde", "c", colluder), c.join(game.Referee, "pool", truthful)
 	wrong, heir, uploader := blobNamed("wrong"), Spec(Lasting, 2, 400), Spec(Lasting, 3, 400)
 	heir.Files, uploader.Input = []*pb.Mount{{OutputOf: "mon/mon0", Pack: wrong}}, wrong
 	c.do(Stage("mon", nil, Spec(Lasting, 1, 5000)))

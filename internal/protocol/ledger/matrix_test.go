@@ -69,7 +69,7 @@ func (m match) play(t *testing.T) *ledgerpb.Job {
 	for job := table.Job(theJob); job != nil; job = table.Job(theJob) {
 		var moves []func() *ledgerpb.Command
 		if need := table.Needs(job); need.Replay {
-			moves = append(moves, func() *ledgerpb.Command { return recruit(ledger.Referee) })
+			moves = append(moves, func() *ledgerpb.Command { return recruit(game.Referee) })
 		} else if need.Runs > 0 {
 			moves = append(moves, func() *ledgerpb.Command { return recruit("") })
 		}

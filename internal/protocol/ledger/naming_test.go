@@ -22,7 +22,7 @@ type inquest struct {
 
 func newInquest(t *testing.T) inquest {
 	y := newYard(t)
-	return inquest{y, y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)}
+	return inquest{y, y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)}
 }
 
 func (q inquest) executable() *ledgerpb.Job {

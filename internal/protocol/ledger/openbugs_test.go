@@ -38,7 +38,7 @@ func TestKnownBugAWrongResultFromBeforeAnUpgradeGetsNoAlarm(t *testing.T) {
 	known.Failing(t, "b2-known-11", "the lie has no alarm")
 	y := unaudited(t)
 	y.play(Lasting, y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder))
-	pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
+	pool := y.upgrade(y.join(game.Referee, "pool", truthful))[0]
 	if job := y.replayOlder(y.audit(1), y.jail(pool), truthful); !job.Alarm {
 		t.Error("the lie has no alarm:", Describe(job))
 	}
@@ -51,7 +51,7 @@ func TestKnownBugAnUpgradeEndsADisputeWithNoVerdict(t *testing.T) {
 	if job := y.commit(y.start(north, eve)); len(job.Disputes) != 1 {
 		t.Fatal(Describe(job))
 	}
-	y.drain(y.upgrade(north, y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful))...)
+	y.drain(y.upgrade(north, y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful))...)
 	if job := y.job(1); !game.Agreed(job) {
 		t.Fatal(Describe(job))
 	} else if y.Worker(eve.Id).Faults == 0 {
@@ -67,7 +67,7 @@ func TestKnownBugACancelledJobRunsOnPastAFalsePrefix(t *testing.T) {
 	l.do(l.Leave(l.give(job, l.seat("south", liar)), earlySections))
 	l.do(TimeOut(l.give(job, l.seat("north", truthful)).Id))
 	l.do(&ledgerpb.CancelJob{Batch: 1})
-	replay := l.give(job, l.seat(ledger.Referee, truthful))
+	replay := l.give(job, l.seat(game.Referee, truthful))
 	layout, _ := trace.LayoutOf(job.Spec)
 	if far := len(layout.Sections()) - 1; !game.HasCheckedEnough(job, replay.Attempt, l.Leave(replay, far).Prefix.Outline) {
 		t.Errorf("the replay goes on after %d sections, though only %d were signed", far, earlySections)
@@ -119,7 +119,7 @@ func TestKnownBugARightOutputGetsAnAlarmIfTheTrueRunEndsInAnEarlierLeg(t *testin
 		t.Fatal("the right output has not come from the second leg:", Describe(job))
 	}
 	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{1}})
-	if y.drain(y.join(ledger.Referee, "pool", truthful)); y.job(1).Alarm {
+	if y.drain(y.join(game.Referee, "pool", truthful)); y.job(1).Alarm {
 		t.Error("a right output has an alarm:", Describe(y.job(1)))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/known"
@@ -22,7 +23,7 @@ func newStandoff(t *testing.T) standoff { return standoffIn(t, Spec(Lasting, 1, 
 
 func standoffIn(t *testing.T, spec *pb.Spec) standoff {
 	s := standoff{yard: newYard(t)}
-	s.ram, s.pool = s.join("cloud", "ram", Player{Kind: Flip, Step: 200}), s.join(ledger.Referee, "pool", truthful)
+	s.ram, s.pool = s.join("cloud", "ram", Player{Kind: Flip, Step: 200}), s.join(game.Referee, "pool", truthful)
 	job := s.open(nil, spec)
 	late, first := s.give(job, s.ram), s.give(job, s.join("north", "n", truthful))
 	s.commit(job)
@@ -74,7 +75,7 @@ func TestAnOpponentThatFlipsABitRefutesNoTrueResult(t *testing.T) {
 	if s.lead(20*time.Minute, s.ram, s.pool); s.pool.Faults != 1 || !s.job(1).Doubted { // the result rests on its earlier replay
 		t.Error(Describe(s.job(1)))
 	}
-	if s.lead(20*time.Minute, s.ram, s.join(ledger.Referee, "second", truthful)); s.job(1).Alarm || s.job(1).OverturnedMs != 0 || s.Job(monday) != nil {
+	if s.lead(20*time.Minute, s.ram, s.join(game.Referee, "second", truthful)); s.job(1).Alarm || s.job(1).OverturnedMs != 0 || s.Job(monday) != nil {
 		t.Error(Describe(s.job(1)))
 	}
 }
@@ -88,7 +89,7 @@ func (s standoff) holdsAny() bool {
 
 func TestALiarInARecallIsNamedThoughItsOpponentIsLost(t *testing.T) {
 	y := newYard(t)
-	flaky, north, pool := y.join("cloud", "flaky", truthful), y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+	flaky, north, pool := y.join("cloud", "flaky", truthful), y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful)
 	y.play(Lasting, flaky, north)
 	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 200})
 	y.play(Lasting, flaky, north)

@@ -63,7 +63,7 @@ func TestAnOwnerThatMovesCannotConfirmOrRecheckItself(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
 	p.move(p.clyde, "elsewhere")
-	if p.move(p.join("heir", "h", truthful), "clyde"); !p.Barred(p.job(1), "elsewhere") || !p.Barred(p.job(1), "clyde") {
+	if p.move(p.join("heir", "h", truthful), "clyde"); !p.GameOf(p.job(1)).Barred("elsewhere") || !p.GameOf(p.job(1)).Barred("clyde") {
 		t.Fatal("a party that vouched, then or now, may recheck the result")
 	}
 }

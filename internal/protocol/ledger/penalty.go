@@ -233,7 +233,7 @@ func (t *tx) findDriftedRoot(h Held) {
 func (t *tx) findWrongResult(h Held) {
 	w := t.Worker(h.Worker)
 	owner := t.Owner(w.Owner)
-	if owner.Name == Referee {
+	if owner.Name == game.Referee {
 		return
 	}
 	p, searched := t.penaltyOf(trust.OfWrongResult(h.Job, h.Attempt), h), trust.Searched(owner, h.Job, h.Attempt)
@@ -264,7 +264,7 @@ func (t *tx) findWrongResult(h Held) {
 
 // warnOf counts a shared wrong root against its owner, for the operator to see.
 func (t *tx) warnOf(h Held) {
-	if owner := t.Owner(t.Worker(h.Worker).Owner); owner.Name != Referee && !game.Unsure(h.Job) {
+	if owner := t.Owner(t.Worker(h.Worker).Owner); owner.Name != game.Referee && !game.Unsure(h.Job) {
 		owner.SharedWrongRoots++
 		t.dirtyOwners.add(owner)
 	}

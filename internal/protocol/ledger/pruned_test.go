@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -29,7 +30,7 @@ func TestADroppedLieIsFoundWhileAnotherBatchKeepsItsInput(t *testing.T) {
 	if m.dropAll(4); !m.names("forcing") {
 		t.Fatal("the input has gone, and the audit needs it:", Describe(m.job(2)))
 	}
-	m.again(2, m.join(ledger.Referee, "pool", truthful))
+	m.again(2, m.join(game.Referee, "pool", truthful))
 	if !m.job(2).Alarm || !m.job(3).Alarm || m.names("forcing") {
 		t.Error("the input is kept:", m.names("forcing"), Describe(m.job(2)))
 	}
@@ -39,7 +40,7 @@ func TestADroppedLieInALaterLegIsFoundFromTheFirstLeg(t *testing.T) {
 	y := newYard(t)
 	y.StartBytes = 1 << 20
 	inThird := Player{Kind: Lie, Step: 25}
-	eve, mal, pool := y.join("eve", "e", inThird), y.join("mal", "m", inThird), y.join(ledger.Referee, "pool", truthful)
+	eve, mal, pool := y.join("eve", "e", inThird), y.join("mal", "m", inThird), y.join(game.Referee, "pool", truthful)
 	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 30)))
 	for range 3 {
 		y.again(1, eve, mal)
@@ -152,7 +153,7 @@ func TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart(t *testing.T) {
 		r, y := rand.New(rand.NewPCG(seed, 0)), newYard(t)
 		y.StartBytes, y.jobs = 1<<20, 1
 		pair := []Player{truthful, {Kind: Lie, Step: 5 + 10*r.IntN(4)}}[seed%2]
-		workers := []*ledger.Worker{y.join("eve", "e", pair), y.join("mal", "m", pair), y.join(ledger.Referee, "pool", truthful)}
+		workers := []*ledger.Worker{y.join("eve", "e", pair), y.join("mal", "m", pair), y.join(game.Referee, "pool", truthful)}
 		y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 40)))
 		for range 4 {
 			y.again(1, workers[:2]...)
@@ -198,7 +199,7 @@ func TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart(t *testing.T) {
 func TestWhatIsBuiltOnALegWaitsWhileItsStartIsComputedAgain(t *testing.T) {
 	y := newYard(t)
 	y.StartBytes, y.jobs = 1<<20, 1
-	ada, bob, _ := y.join("ada", "a", truthful), y.join("bob", "b", truthful), y.join(ledger.Referee, "pool", truthful)
+	ada, bob, _ := y.join("ada", "a", truthful), y.join("bob", "b", truthful), y.join(game.Referee, "pool", truthful)
 	y.do(Stage("mon", &pb.BatchOptions{LegSteps: 10}, Spec(Lasting, 1, 40)))
 	for range 4 {
 		y.again(1, ada, bob)
@@ -313,7 +314,7 @@ func TestReinstatingAnOwnerEndsTheHoldThatOnlySuspensionsHaveCaused(t *testing.T
 	if m.pass(25 * time.Hour); !prune() {
 		t.Fatal("the inputs are kept")
 	}
-	if m.auditWithNoVerdict(4, m.join(ledger.Referee, "pool", truthful)); m.holds(3, report.Blocked) != 1 {
+	if m.auditWithNoVerdict(4, m.join(game.Referee, "pool", truthful)); m.holds(3, report.Blocked) != 1 {
 		t.Fatal("nothing holds the next night:", Describe(m.job(2)))
 	}
 	m.do(&ledgerpb.SetOwner{Name: "mal", Suspended: new(false)})

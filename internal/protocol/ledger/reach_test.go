@@ -71,7 +71,7 @@ func TestALostGambleRecallsTheWonOnesWhateverTheClocksSay(t *testing.T) {
 				lose()
 			}
 			m.pass(c.check)
-			m.drain(m.north, m.south, m.join(ledger.Referee, "pool", truthful))
+			m.drain(m.north, m.south, m.join(game.Referee, "pool", truthful))
 			if b := ledger.ReadBatch(m.Store, "night"); b.Alarms != 3 {
 				t.Errorf("3 outputs are wrong, and %d have an alarm, after %d recalls", b.Alarms, b.Recalls)
 			}
@@ -99,7 +99,7 @@ func TestOneBadReplayRefutesNoTrueResult(t *testing.T) {
 	for _, kind := range []string{Flip, Drift} {
 		t.Run(kind, func(t *testing.T) {
 			y := newYard(t)
-			pool := y.join(ledger.Referee, "pool", truthful)
+			pool := y.join(game.Referee, "pool", truthful)
 			y.play(Lasting, y.join("north", "n", truthful), y.join("south", "s", truthful))
 			y.Cast(y.Horizon(), Player{Kind: kind, Step: 200})
 			y.again(y.audit(1), pool)
@@ -117,7 +117,7 @@ func TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot(t *testing.T) 
 	y.play(Lasting, ada, bob)
 	y.play(Lasting, ada, bob)
 	y.play(Lasting, ada, carol)
-	y.drain(carol, y.join(ledger.Referee, "pool", truthful))
+	y.drain(carol, y.join(game.Referee, "pool", truthful))
 	if y.Owner("ada").Suspended || y.Owner("bob").Suspended || ada.Faults+bob.Faults > 0 {
 		t.Errorf("honest owners are blamed: {%v} {%v}", y.Owner("ada"), y.Owner("bob"))
 	}
@@ -133,10 +133,10 @@ func TestEachMachineThatHeldAWrongResultHasItsOlderOnesRecalled(t *testing.T) {
 	p.do(Stage("thu", nil, AsExecutable(Spec(Lasting, 4, 400), 400, 400)))
 	p.again(3, p.bonnie, p.clyde)
 	p.again(4, p.join("bonnie", "b2", colluder), p.join("clyde", "c2", colluder))
-	if p.again(p.audit(4), p.pool); ledger.Recalled(p.job(1)) || !ledger.Recalled(p.job(3)) {
+	if p.again(p.audit(4), p.pool); game.Recalled(p.job(1)) || !game.Recalled(p.job(3)) {
 		t.Fatal(Describe(p.job(1)), Describe(p.job(3)))
 	}
-	if p.again(p.audit(3), p.pool); !ledger.Recalled(p.job(1)) {
+	if p.again(p.audit(3), p.pool); !game.Recalled(p.job(1)) {
 		t.Error(Describe(p.job(1)))
 	}
 }

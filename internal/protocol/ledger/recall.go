@@ -34,7 +34,7 @@ func ReadPendingRecalls(r Reader, batch uint32) iter.Seq2[JobID, *ledgerpb.Pendi
 // ReadRechecking reports whether a batch has an open recall that is more than the search for an opponent.
 func ReadRechecking(r Reader, batch uint32) bool {
 	for id, recall := range ReadPendingRecalls(r, batch) {
-		if !recall.Blocked && !SeeksOpponent(ReadJob(r, id)) {
+		if !recall.Blocked && !game.SeeksOpponent(ReadJob(r, id)) {
 			return true
 		}
 	}

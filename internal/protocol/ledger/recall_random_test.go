@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	"github.com/twinstep/twinstep/internal/testbed/long"
@@ -41,7 +42,7 @@ var muddled = []ledger.JobID{{Batch: 1}, {Batch: 2}}
 
 func newMuddle(t *testing.T, seed uint64) *muddle {
 	m := &muddle{yard: newYard(t), rand: rand.New(rand.NewPCG(seed, 0)), told: map[ledger.JobID]Need{}}
-	for _, owner := range []string{"north", "south", "east", "west", ledger.Referee} {
+	for _, owner := range []string{"north", "south", "east", "west", game.Referee} {
 		m.workers = append(m.workers, m.join(owner, "w", truthful))
 	}
 	m.workers = append(m.workers, m.join("bonnie", "b", colluder), m.join("clyde", "c", colluder), m.join("rogue", "r", Player{Kind: Mute, Step: 300}))
@@ -66,7 +67,7 @@ func newMuddle(t *testing.T, seed uint64) *muddle {
 func (m *muddle) check() {
 	for _, id := range muddled {
 		job, listed := m.job(id.Batch), length(ledger.ReadPendingRecalls(m.Store, id.Batch)) == 1
-		switch pending := ledger.Recalled(job) || job.Recall == pb.Recall_RECALL_BLOCKED; {
+		switch pending := game.Recalled(job) || job.Recall == pb.Recall_RECALL_BLOCKED; {
 		case pending != listed || pending != (job.Doubted || job.Audited):
 			m.t.Fatalf("its state, its reasons and the index disagree: %v", job)
 		case m.told[id] != m.Needs(job):

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -24,7 +25,7 @@ var colluder = Player{Kind: Lie, Step: 200}
 func newPlot(t *testing.T, nature Nature) plot {
 	p := plot{yard: newYard(t)}
 	p.bonnie, p.clyde = p.join("bonnie", "b", colluder), p.join("clyde", "c", colluder)
-	p.north, p.pool = p.join("north", "n", truthful), p.join(ledger.Referee, "pool", truthful)
+	p.north, p.pool = p.join("north", "n", truthful), p.join(game.Referee, "pool", truthful)
 	p.play(nature, p.bonnie, p.clyde)
 	p.play(nature, p.bonnie, p.clyde)
 	return p
@@ -62,7 +63,7 @@ func (y *yard) replayForAlarm(job *ledgerpb.Job, pool *ledger.Worker) *ledgerpb.
 
 // catchBonnie has both results recalled.
 func (p plot) catchBonnie() {
-	if p.play(Lasting, p.bonnie, p.north); !ledger.Recalled(p.job(1)) || !ledger.Recalled(p.job(2)) {
+	if p.play(Lasting, p.bonnie, p.north); !game.Recalled(p.job(1)) || !game.Recalled(p.job(2)) {
 		p.t.Fatal(Describe(p.job(1)))
 	}
 }
@@ -86,13 +87,13 @@ func TestAnAuditsAlarmRecallsTheColludersOtherResultsAndCanBeRetried(t *testing.
 	}
 	p.again(audit.Batch, p.pool)
 	first, second := ledger.ReadBatchByID(p.Store, 1), ledger.ReadBatchByID(p.Store, 2)
-	if !p.job(1).Alarm || !ledger.Recalled(p.job(2)) || length(ledger.FindJobs(p.Store, first, pb.JobFilter_JOB_FILTER_NOT_ACCEPTED, nil)) != 1 {
+	if !p.job(1).Alarm || !game.Recalled(p.job(2)) || length(ledger.FindJobs(p.Store, first, pb.JobFilter_JOB_FILTER_NOT_ACCEPTED, nil)) != 1 {
 		t.Fatal(Describe(p.job(1)), Describe(p.job(2)))
 	}
 	if length(ledger.ReadAlarms(p.Store, first, nil)) != 1 || length(ledger.ReadAlarms(p.Store, second, nil)) != 0 {
 		t.Error("the alarm is not listed under its own batch alone")
 	}
-	if p.audit(1); ledger.Recalled(p.job(1)) || p.Owner("bonnie").WrongResults != 1 || !p.PartyOf("bonnie").InDoubt() {
+	if p.audit(1); game.Recalled(p.job(1)) || p.Owner("bonnie").WrongResults != 1 || !p.PartyOf("bonnie").InDoubt() {
 		t.Errorf("after a second audit of the same job, the owner is %v", p.Owner("bonnie"))
 	}
 }
@@ -152,7 +153,7 @@ func TestARefutedOutputGetsItsAlarmEvenIfItsBatchIsCancelled(t *testing.T) {
 	}
 	p.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
 	p.do(&ledgerpb.Stop{Batch: 2, Recalls: true})
-	if !p.replayForAlarm(p.finish(job), p.pool).Alarm || p.job(2).Alarm || !ledger.Recalled(p.job(2)) {
+	if !p.replayForAlarm(p.finish(job), p.pool).Alarm || p.job(2).Alarm || !game.Recalled(p.job(2)) {
 		t.Error(Describe(job), Describe(p.job(2)))
 	}
 }
@@ -165,7 +166,7 @@ func TestAnAccompliceCannotEndARecallWhileAnHonestRunIsUnderWay(t *testing.T) {
 	p.Do(p.Grant(id, p.pool.Id))
 	job := p.Job(id)
 	p.Do(p.Run(ledger.Held{Attempt: job.Attempts[2], Job: job}))
-	if !ledger.Recalled(job) || !p.finish(job).Alarm {
+	if !game.Recalled(job) || !p.finish(job).Alarm {
 		t.Error(Describe(job))
 	}
 }
@@ -177,7 +178,7 @@ func TestAWorkerThatIsNoLongerTrustedNeitherConfirmsItsOwnResultNorOverrulesAnot
 	batch := p.play(Lasting, p.bonnie, mole).Batch
 	p.measure(mole, pb.Action_ACTION_UNTRUST)
 	p.catchBonnie()
-	if !ledger.Recalled(p.job(batch)) || !p.Barred(p.job(batch), "lab") {
+	if !game.Recalled(p.job(batch)) || !p.GameOf(p.job(batch)).Barred("lab") {
 		t.Fatal(p.job(batch).Recall, Describe(p.job(batch)))
 	}
 	if job := p.replayForAlarm(p.again(batch, p.north), p.pool); !job.Alarm || job.Attempts[2].Refuted != nil {
@@ -187,7 +188,7 @@ func TestAWorkerThatIsNoLongerTrustedNeitherConfirmsItsOwnResultNorOverrulesAnot
 
 func TestAResultThatATrustedReplayConfirmedIsNotRecalled(t *testing.T) {
 	y := newYard(t)
-	w, pool := y.join("cloud", "c", Player{Kind: Lie, Step: 200, Spares: 0.5}), y.join(ledger.Referee, "pool", truthful)
+	w, pool := y.join("cloud", "c", Player{Kind: Lie, Step: 200, Spares: 0.5}), y.join(game.Referee, "pool", truthful)
 	var confirmed []uint32
 	for w.Faults == 0 || len(confirmed) == 0 {
 		y.measure(w, pb.Action_ACTION_REINSTATE)
@@ -211,7 +212,7 @@ func TestWorkersThatSayTheProgramFailsRaiseNoAlarm(t *testing.T) {
 		p.Do(p.Grant(id, w.Id))
 		p.do(BlameProgram(p.Horizon() - 1))
 	}
-	if job := p.job(1); job.Alarm || !ledger.Recalled(job) || !p.Needs(job).Replay {
+	if job := p.job(1); job.Alarm || !game.Recalled(job) || !p.Needs(job).Replay {
 		t.Error(Describe(job))
 	}
 }
@@ -225,10 +226,10 @@ func TestWithNoOtherOwnerATrustedReplayChecksProvenColludersResults(t *testing.T
 	p.measure(p.north, pb.Action_ACTION_DRAIN)
 	p.again(p.audit(1), p.pool)
 	for _, batch := range []uint32{2, sound} {
-		if job := p.job(batch); !ledger.Recalled(job) || !p.Needs(job).Replay {
+		if job := p.job(batch); !game.Recalled(job) || !p.Needs(job).Replay {
 			t.Fatal(Describe(job))
 		}
-		if job := p.again(batch, p.pool); ledger.Recalled(job) || job.Alarm != (batch != sound) {
+		if job := p.again(batch, p.pool); game.Recalled(job) || job.Alarm != (batch != sound) {
 			t.Error(Describe(job))
 		}
 	}
@@ -256,7 +257,7 @@ func TestARecallCanEndWhileItsJobStaysOpen(t *testing.T) {
 		p.Do(p.Grant(id, w.Id))
 		p.commit(p.Job(id))
 	}
-	if job := p.Job(id); job == nil || ledger.Recalled(job) || job.Alarm {
+	if job := p.Job(id); job == nil || game.Recalled(job) || job.Alarm {
 		t.Error(Describe(p.job(id.Batch)))
 	}
 	p.measure(p.bonnie, pb.Action_ACTION_REINSTATE)
@@ -277,7 +278,7 @@ func TestAnotherRootNeverConfirmsAResultWhoseHoldersAllHaveVerdicts(t *testing.T
 	}
 	commands(grant)
 	job := p.Job(id)
-	if commands(p.Run(ledger.Held{Attempt: job.Attempts[2], Job: job})); !ledger.Recalled(job) {
+	if commands(p.Run(ledger.Held{Attempt: job.Attempts[2], Job: job})); !game.Recalled(job) {
 		t.Error(Describe(job))
 	}
 }
@@ -326,7 +327,7 @@ func TestAResultIsRecalledEvenInTheEntryThatAcceptsIt(t *testing.T) {
 	for disputed.Attempts[0].Question.Kind != pb.QuestionKind_QUESTION_KIND_STEP {
 		p.Do(answer(disputed, 0), answer(disputed, 1))
 	}
-	if p.Do(answer(wrong, 1), answer(disputed, 0), answer(disputed, 1)); !ledger.Recalled(p.job(wrong.Batch)) {
+	if p.Do(answer(wrong, 1), answer(disputed, 0), answer(disputed, 1)); !game.Recalled(p.job(wrong.Batch)) {
 		t.Error(Describe(p.job(wrong.Batch)))
 	}
 }
@@ -339,14 +340,14 @@ func TestOwnersWithDifferentRootsDoNotAddUpToClearAResult(t *testing.T) {
 	p.Do(p.Grant(id, p.join("south", "s", truthful).Id))
 	p.finish(p.Job(id))
 	p.Do(p.Grant(id, p.join("east", "e", Player{Kind: Lie, Step: 300, Seed: 9}).Id))
-	if job := p.commit(p.Job(id)); !ledger.Recalled(job) {
+	if job := p.commit(p.Job(id)); !game.Recalled(job) {
 		t.Error(Describe(job))
 	}
 }
 
 func TestAFaultRecallsResultsEvenAtAStepThatAcceptanceChecks(t *testing.T) {
 	p := newPlot(t, Lasting)
-	if p.play(Lasting, p.join("bonnie", "clumsy", Player{Kind: Lie, Step: 1}), p.north); !ledger.Recalled(p.job(1)) {
+	if p.play(Lasting, p.join("bonnie", "clumsy", Player{Kind: Lie, Step: 1}), p.north); !game.Recalled(p.job(1)) {
 		t.Error(Describe(p.job(1)))
 	}
 }
@@ -357,7 +358,7 @@ func TestAFailedCheckOfADrawnStretchRecallsWhatItsHoldersVouchedFor(t *testing.T
 	p.Do(p.Grant(id, p.clyde.Id))
 	a := p.commit(p.Job(id)).Attempts[1]
 	p.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{First: 190, Last: 210}}})
-	if !ledger.Recalled(p.job(1)) || inMemory(ledger.Load(p.Store)) != inMemory(p.Ledger) {
+	if !game.Recalled(p.job(1)) || inMemory(ledger.Load(p.Store)) != inMemory(p.Ledger) {
 		t.Error("the result is not recalled, or a restart forgets how far the recall went")
 	}
 }
@@ -366,11 +367,11 @@ func TestACancelGivesUpOnlyTheAuditsOfItsOwnBatchAndNoDoubt(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.audit(1)
 	p.audit(2)
-	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); ledger.Recalled(p.job(1)) || !ledger.Recalled(p.job(2)) {
+	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); game.Recalled(p.job(1)) || !game.Recalled(p.job(2)) {
 		t.Fatal(Describe(p.job(1)), Describe(p.job(2)))
 	}
 	p.catchBonnie()
-	if p.do(&ledgerpb.Stop{Batch: 2, Recalls: true}); !ledger.Recalled(p.job(2)) {
+	if p.do(&ledgerpb.Stop{Batch: 2, Recalls: true}); !game.Recalled(p.job(2)) {
 		t.Error("a doubt went with the audit:", Describe(p.job(2)))
 	}
 }
@@ -379,7 +380,7 @@ func TestCancellingABatchLeavesItsRecallsOpenAndGivesItsOtherJobsNone(t *testing
 	m := newMill(t, 10)
 	m.expose("cloud", Lie)
 	disputed, recalled := m.Job(ledger.JobID{Batch: 1}), m.work(m.join("cloud", "good", truthful), 1)
-	if m.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !ledger.Recalled(recalled) || disputed.Recall != pb.Recall_RECALL_UNSPECIFIED {
+	if m.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !game.Recalled(recalled) || disputed.Recall != pb.Recall_RECALL_UNSPECIFIED {
 		t.Error(Describe(recalled), Describe(disputed))
 	}
 }
@@ -426,7 +427,7 @@ func TestAnIdleTrustedWorkerTakesThePlaceOfAMissingThirdParty(t *testing.T) {
 		{&ledgerpb.GiveUp{Batch: 1, After: 2}, false},
 		{&ledgerpb.GiveUp{Batch: 1, TakeBack: true}, true},
 	} {
-		if p.do(step.command); ledger.Recalled(p.job(1)) != step.open || p.Needs(p.job(1)) != (Need{Replay: step.open, Background: step.open}) {
+		if p.do(step.command); game.Recalled(p.job(1)) != step.open || p.Needs(p.job(1)) != (Need{Replay: step.open, Background: step.open}) {
 			t.Fatalf("after %v it needs %+v: %s", step.command, p.Needs(p.job(1)), Describe(p.job(1)))
 		}
 	}
@@ -469,7 +470,7 @@ func TestAnAuditSettlesABlockedRecall(t *testing.T) {
 
 func TestARecallEndsWhenALateRunHasDeliveredTheSameOutput(t *testing.T) {
 	y := newYard(t)
-	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful)
 	bonnie, clyde := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
 	y.play(Forgetful, bonnie, clyde)
 	y.play(Lasting, bonnie, south)

@@ -119,7 +119,7 @@ func latestStatement(r Reader, b *ledgerpb.Batch, job *ledgerpb.Job) (*statement
 
 func outcomeStatement(b *ledgerpb.Batch, job *ledgerpb.Job, legsOf func(*ledgerpb.Job) []*ledgerpb.Job, worker func(id uint32) *ledgerpb.Worker) *statement.Statement {
 	s := ownStatement(b, job, worker)
-	if IsEarlierLeg(job) {
+	if game.IsEarlierLeg(job) {
 		s.Kind = statement.LegAccepted
 	} else if s.Kind == statement.Accepted && job.Spec.Leg != nil {
 		legs := legsOf(job)
@@ -137,7 +137,7 @@ func ownStatement(b *ledgerpb.Batch, job *ledgerpb.Job, worker func(id uint32) *
 	signer := func(a *ledgerpb.Attempt) statement.Signer {
 		w := worker(a.Worker)
 		return statement.Signer{
-			Owner: w.Owner, Worker: w.Name, Trusted: a.VouchedAs == Referee,
+			Owner: w.Owner, Worker: w.Name, Trusted: a.VouchedAs == game.Referee,
 			Attempt: a.Id, Platform: a.Platform, Key: a.Key, Signature: a.Signature,
 		}
 	}

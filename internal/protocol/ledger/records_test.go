@@ -63,7 +63,7 @@ func TestABatchsAgeOnlyGrowsAndOnlyWhileItRuns(t *testing.T) {
 func TestCommandsThatDoNotFitChangeNothing(t *testing.T) {
 	y := newYard(t)
 	north, south, east := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("east", "e", truthful)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	running, other := y.start(north), y.start(north)
 	// This job is accepted, and stays open for the dispute that names its liar.
 	accepted := y.commit(y.start(y.join("rogue", "r", liar), south))
@@ -97,8 +97,8 @@ func TestCommandsThatDoNotFitChangeNothing(t *testing.T) {
 
 func TestAJobThatHasEndedGetsNoMoreAttempts(t *testing.T) {
 	y := newYard(t)
-	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", liar), y.join(ledger.Referee, "pool", truthful)
-	second := y.join(ledger.Referee, "second", truthful)
+	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", liar), y.join(game.Referee, "pool", truthful)
+	second := y.join(game.Referee, "second", truthful)
 	y.do(Stage("night", &pb.BatchOptions{BothAtOnce: true}, Spec(Lasting, 0, 20), Spec(Lasting, 1, 20)))
 	id := ledger.JobID{Batch: 1}
 	for _, w := range []*ledger.Worker{north, rogue, pool} {
@@ -148,7 +148,7 @@ func TestATrustedWorkerSpeaksForTheRefereeUntilItIsQuarantined(t *testing.T) {
 	w := y.join("lab", "l", liar)
 	y.measure(w, pb.Action_ACTION_TRUST)
 	job := y.commit(y.start(w))
-	if job.Attempts[0].Owner != ledger.Referee {
+	if job.Attempts[0].Owner != game.Referee {
 		t.Fatal(Describe(job))
 	}
 	if y.measure(w, pb.Action_ACTION_QUARANTINE); w.Trusted || job.Attempts[0].Owner != "lab" {
@@ -159,7 +159,7 @@ func TestATrustedWorkerSpeaksForTheRefereeUntilItIsQuarantined(t *testing.T) {
 func TestAWorkerIsAdmittedOnlyWhileItsLatestTestsPass(t *testing.T) {
 	y := newYard(t)
 	w, toy := y.join("north", "n", truthful), []byte("toy")
-	if w.Admitted([]byte("untried")) || !y.join(ledger.Referee, "pool", truthful).Admitted([]byte("untried")) {
+	if w.Admitted([]byte("untried")) || !y.join(game.Referee, "pool", truthful).Admitted([]byte("untried")) {
 		t.Error("only the coordinators' own pool needs no test")
 	}
 	for _, passed := range []bool{false, true} {
@@ -188,7 +188,7 @@ func TestAFailedCheckRefutesOnlyTheRootThatWasChecked(t *testing.T) {
 	early := Player{Kind: Lie, Step: 1}
 	job := y.commit(y.start(y.join("bonnie", "b", early), y.join("clyde", "c", early)))
 	delivery := y.Answer(ledger.Held{Attempt: job.Attempts[1], Job: job})
-	y.Do(y.Grant(ledger.IDOf(job), y.join(ledger.Referee, "pool", truthful).Id))
+	y.Do(y.Grant(ledger.IDOf(job), y.join(game.Referee, "pool", truthful).Id))
 	y.commit(job)
 	if y.Do(delivery); job.Attempts[0].Refuted == nil || job.Attempts[2].Refuted != nil {
 		t.Error(Describe(job))

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -23,8 +24,8 @@ func TestARecallJudgesAPrefixThatDiffersBeforeItEnds(t *testing.T) {
 			e.grantTo(e.machine("cloud", c.pair), 0)
 			e.commits()
 			job := e.finish(e.job)
-			if ledger.Recalled(job) {
-				e.finish(job, e.machine(ledger.Referee, truthful))
+			if game.Recalled(job) {
+				e.finish(job, e.machine(game.Referee, truthful))
 			}
 			if wrong := c.pair == colluder; job.Alarm != wrong || (left.Refuted == nil) != wrong || (job.Recall == pb.Recall_RECALL_CONFIRMED) == wrong {
 				t.Error(Describe(job))
@@ -60,7 +61,7 @@ func TestABacklogHoldsTheAcceptedLegsOfAJobThatHasNotEnded(t *testing.T) {
 
 func TestATrustedWorkerAloneComputesAgainTheOutputOfALegThatItHasReplayed(t *testing.T) {
 	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	y.inLegs(3, y.join("ada", "a", truthful), y.join("bob", "b", truthful))
 	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{1}})
 	y.finish(y.Job(ledger.JobID{Batch: 1, Index: 1}), pool)

@@ -18,7 +18,7 @@ import (
 // amongDrifters has one job wait for some minutes, while the only owners online drift alike.
 func amongDrifters(t *testing.T) (y *yard, leader *schedule.Scheduler, online []*ledger.Worker) {
 	y = newYard(t)
-	online = []*ledger.Worker{y.join("ada", "a", earlyDrift(1)), y.join("bob", "b", earlyDrift(1)), y.join(ledger.Referee, "pool", truthful)}
+	online = []*ledger.Worker{y.join("ada", "a", earlyDrift(1)), y.join("bob", "b", earlyDrift(1)), y.join(game.Referee, "pool", truthful)}
 	y.do(Stage("mon", &pb.BatchOptions{}, Spec(Lasting, 1, 20)))
 	leader = schedule.New(y.Ledger, schedule.DefaultTimeouts, [32]byte{})
 	if y.lead(leader, 3*time.Minute, online...); y.job(1).Result != nil || len(y.job(1).Attempts) > 8 {
@@ -66,7 +66,7 @@ func TestTwoHostilePartiesCannotUseUpAJobsAttemptsWhileTheHonestOnesAreAway(t *t
 	for _, deed := range []string{"lie and keep silent", "give it back"} {
 		y := newYard(t)
 		hostile := []*ledger.Worker{y.join("mal", "m", truthful), y.join("eve", "e", truthful)}
-		north, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
+		north, pool := y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful)
 		job := y.open(&pb.BatchOptions{}, Spec(Lasting, 1, 400))
 		y.Do(y.Run(y.give(job, pool)))
 		for turn := range 2 * game.MaxAttempts {
@@ -92,7 +92,7 @@ func TestLiarsThatRunTheModuleRestToo(t *testing.T) {
 	spec := Spec(Lasting, 1, 20)
 	spec.Bundle = &pb.Bundle{Platforms: []string{Platform, platform.Module}}
 	job := y.open(nil, spec)
-	y.Do(y.Run(y.give(job, y.join(ledger.Referee, "pool", truthful))))
+	y.Do(y.Run(y.give(job, y.join(game.Referee, "pool", truthful))))
 	for turn := range 2 * game.MaxAttempts {
 		y.Cast(y.Horizon(), Player{Kind: Mute, Step: 10, Seed: uint64(turn)})
 		grant := y.Grant(monday, hostile[turn%2].Id)

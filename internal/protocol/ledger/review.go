@@ -35,7 +35,7 @@ func (n news) concerns(r *ledgerpb.RecallsRestOn) bool {
 func (t *tx) restOn(job *ledgerpb.Job) {
 	if r := t.counters.RecallsRestOn; r != nil {
 		r.Parties = max(r.Parties, uint32(2*len(job.Attempts)+1)) // an attempt bars the party that it was made for, and its owner's present one
-		r.StandIns = r.StandIns || !t.gameOf(job).AnyThirdParty()
+		r.StandIns = r.StandIns || !t.GameOf(job).AnyThirdParty()
 		r.Inputs = r.Inputs || job.InputsGone || job.StartFreed || t.Parked(job.Spec)
 	}
 }

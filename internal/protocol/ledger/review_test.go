@@ -38,10 +38,10 @@ func TestLosingWorkersReadsPendingRecallsOnlyWhenThatCouldChangeThem(t *testing.
 		"one large owner":    {func(int) string { return "cloud" }, 1},
 		"one of the pair":    {func(int) string { return "north" }, 0},
 		"many small owners":  {func(i int) string { return fmt.Sprint("owner", i) }, 4}, // once few are left
-		"trusted, and spare": {func(int) string { return ledger.Referee }, 0},
+		"trusted, and spare": {func(int) string { return game.Referee }, 0},
 	} {
 		y := newYard(t)
-		y.join(ledger.Referee, "pool", truthful)
+		y.join(game.Referee, "pool", truthful)
 		bad, north := y.join("south", "bad", liar), y.join("north", "n", truthful)
 		var leaving []*ledger.Worker
 		for i := range workers {
@@ -123,14 +123,14 @@ func TestTheOnlyThirdPartyLeavesAttemptsOfARecallForOthers(t *testing.T) {
 func (y *yard) recheckInVain() (exposed, sound *ledger.Worker) {
 	t := y.t
 	y.checkShortcutsAlways()
-	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", truthful), y.join(ledger.Referee, "pool", truthful)
+	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", truthful), y.join(game.Referee, "pool", truthful)
 	exposed, sound = y.join("south", "s1", truthful), y.join("south", "s2", truthful)
 	y.play(Lasting, north, rogue)
 	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 200})
 	y.again(y.play(Lasting, exposed, north).Batch, pool)
 	y.Cast(y.Horizon(), colluder)
 	y.play(Lasting, rogue, north)
-	if job := y.again(1, exposed); !ledger.Recalled(job) {
+	if job := y.again(1, exposed); !game.Recalled(job) {
 		t.Fatal("an exposed machine has ended it:", Describe(job))
 	}
 	if y.failReplays(theJob, pool); y.Job(theJob) == nil {
@@ -203,7 +203,7 @@ func TestAReplayThatWasTakenBackOwesNothingInALaterRecall(t *testing.T) {
 	y.measure(former, pb.Action_ACTION_UNTRUST)
 	y.finish(job, south)
 	y.measure(north, pb.Action_ACTION_QUARANTINE)
-	if job = y.job(y.audit(1)); !ledger.Recalled(job) || len(job.Attempts) != 3 {
+	if job = y.job(y.audit(1)); !game.Recalled(job) || len(job.Attempts) != 3 {
 		t.Fatal("it is not the case that was meant:", Describe(job))
 	}
 	if err := CheckHeard(y.Ledger, job); err != nil || len(game.Debts(job)) > 0 {

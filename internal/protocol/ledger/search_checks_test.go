@@ -52,7 +52,7 @@ func (s *search) checkMove(before *position, m move, p *position) {
 		a := p.job.Attempts[i]
 		// An attempt that has yet to commit could be the honest one.
 		ousted := was.State == ledger.Granted && a.State != ledger.Granted && was != m.by && p.MayWork(p.Worker(a.Worker))
-		ended := (before.job.Result == nil) != (p.job.Result == nil) || ledger.Recalled(before.job) && !ledger.Recalled(p.job)
+		ended := (before.job.Result == nil) != (p.job.Result == nil) || game.Recalled(before.job) && !game.Recalled(p.job)
 		if ousted && (wrong || !ended) && !p.job.Cancelled {
 			s.fail(p, "promise 2: attempt %d has lost its place", a.Id)
 		}
@@ -70,12 +70,12 @@ func (s *search) checkMove(before *position, m move, p *position) {
 
 // checkWrongResult is for one that has just been accepted or confirmed. Only a machine that is wrongly trusted can bring that about over an honest worker.
 func (s *search) checkWrongResult(p *position) {
-	if slices.Contains(p.job.Result.Owners, ledger.Referee) || game.Replayed(p.job) {
+	if slices.Contains(p.job.Result.Owners, game.Referee) || game.Replayed(p.job) {
 		s.fail(p, "a wrong result passes for a trusted replay's")
 	}
 	for i, a := range p.job.Attempts {
 		finish := game.WithID(p.job.Attempts, a.FinishedBy)
-		if s.lineup[i] == 'T' && p.Worker(a.Worker).Owner != ledger.Referee && a.Verdict == 0 && p.Worker(a.Worker).Faults == 0 &&
+		if s.lineup[i] == 'T' && p.Worker(a.Worker).Owner != game.Referee && a.Verdict == 0 && p.Worker(a.Worker).Faults == 0 &&
 			!(s.badlyFinished(p, a) && p.MayWork(p.Worker(finish.Worker))) && !s.hasLyingHeir(p, a) {
 			s.fail(p, "promise 2: a wrong result has passed over honest attempt %d", a.Id)
 		}
@@ -111,7 +111,7 @@ func (s *search) checkVouchers(p *position) {
 	if len(owners) < 2 {
 		s.fail(p, "promise 2: it is accepted on one owner's word")
 	}
-	if !s.bothAtOnce && !owners[ledger.Referee] && drawsWon(p) <= 0 && !slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return s.badlyFinished(p, a) }) {
+	if !s.bothAtOnce && !owners[game.Referee] && drawsWon(p) <= 0 && !slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return s.badlyFinished(p, a) }) {
 		s.fail(p, "those who vouched have not won more draws for this root than were lost, so they could have lied with better odds")
 	}
 	if _, output := Replay(p.job.Spec); s.isTrue(p.job.Result.Root) && !bytes.Equal(ledger.ReadOutput(p.store, p.job), output) {
@@ -206,7 +206,7 @@ func (s *search) checkPosition(p *position) {
 			s.fail(p, "%s is suspended, and has committed nothing wrong", a.Owner)
 		}
 	}
-	if b := ledger.ReadBatchByID(p.store, 1); (b.OpenRecalls == 1) != ledger.Recalled(p.job) || (b.EndedMs != 0) != (result != nil && (!ledger.IsEarlierLeg(p.job) || p.job.Alarm)) ||
+	if b := ledger.ReadBatchByID(p.store, 1); (b.OpenRecalls == 1) != game.Recalled(p.job) || (b.EndedMs != 0) != (result != nil && (!game.IsEarlierLeg(p.job) || p.job.Alarm)) ||
 		(b.Alarms == 1) != p.job.Alarm || !p.open() && b.OpenDisputes != 0 {
 		s.fail(p, "promise 4: its batch says {%v}", b)
 	}
@@ -222,7 +222,7 @@ func (s *search) checkPosition(p *position) {
 
 // checkNotStuck requires that a job is moving, and does not depend on a late run or answer to move.
 func (s *search) checkNotStuck(p *position) {
-	wanting := p.job.Result == nil || ledger.Recalled(p.job)
+	wanting := p.job.Result == nil || game.Recalled(p.job)
 	if slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return a.State == ledger.Granted && (!a.Late || !wanting) || game.Awaited(a) && (!a.Bypassed || !wanting)
 	}) {
@@ -230,7 +230,7 @@ func (s *search) checkNotStuck(p *position) {
 	}
 	need, owner := NeedOf(p.Wants(p.job)), "stranger"
 	if need.Replay {
-		owner = ledger.Referee
+		owner = game.Referee
 	}
 	granted := slices.ContainsFunc(grants(p, owner), func(m move) bool {
 		next := p.copy()

@@ -143,8 +143,8 @@ func (e *echo) losesTo(job *ledgerpb.Job, w *ledger.Worker, kind string) {
 	e.Cast(e.Horizon(), Player{Kind: kind, Step: 150})
 	e.Do(e.Run(e.give(job, w)))
 	e.finish(e.finish(job), e.machine("", truthful))
-	if ledger.Recalled(job) {
-		e.finish(job, e.machine(ledger.Referee, truthful))
+	if game.Recalled(job) {
+		e.finish(job, e.machine(game.Referee, truthful))
 	}
 }
 
@@ -160,8 +160,8 @@ var parts = []struct {
 	{"a leaver in a recall", "cloud", moves((*echo).isRecalled, (*echo).culpritStarts), moves((*echo).leaves, (*echo).heirStarts)},
 	{"a trusted worker", "lab", moves((*echo).checkerIsLost, (*echo).culpritStarts), nil},
 	{"a trusted finisher", "lab", moves((*echo).checkerIsLost, (*echo).culpritStartsToFinish), nil},
-	{"a node's worker", ledger.Referee, moves((*echo).checkerIsLost, (*echo).culpritStarts), nil},
-	{"a node's finisher", ledger.Referee, moves((*echo).checkerIsLost, (*echo).culpritStartsToFinish), nil},
+	{"a node's worker", game.Referee, moves((*echo).checkerIsLost, (*echo).culpritStarts), nil},
+	{"a node's finisher", game.Referee, moves((*echo).checkerIsLost, (*echo).culpritStartsToFinish), nil},
 }
 
 var theEnd = moves((*echo).commits, (*echo).delivers)
@@ -176,25 +176,25 @@ var undoings = map[string]func(*echo) bool{
 	},
 	"refuted": func(e *echo) bool {
 		e.losesTo(e.finish(e.another(), e.machine("", truthful)), e.culprit, Mute)
-		return e.executable || e.culprit.Owner != ledger.Referee
+		return e.executable || e.culprit.Owner != game.Referee
 	},
 	"refuted in a job that ends": func(e *echo) bool {
 		job := e.finish(e.another(), e.machine("", truthful))
 		if e.losesTo(job, e.culprit, Mute); job.Result == nil {
-			e.finish(job, e.machine(ledger.Referee, truthful))
+			e.finish(job, e.machine(game.Referee, truthful))
 		}
-		return e.executable || e.culprit.Owner != ledger.Referee
+		return e.executable || e.culprit.Owner != game.Referee
 	},
 	"refuted in a recall": func(e *echo) bool {
 		e.losesTo(e.recalled(e.finish(e.another(), e.machine("", truthful)), truthful), e.culprit, Mute)
-		return e.executable || e.culprit.Owner != ledger.Referee
+		return e.executable || e.culprit.Owner != game.Referee
 	},
 	"refuted as a finisher": func(e *echo) bool {
 		other := e.in(e.finish(e.another(), e.machine("", colluder)))
 		other.checkerIsLost()
 		other.culpritStartsToFinish()
 		other.play(theEnd)
-		e.again(e.audit(other.job.Batch), e.machine(ledger.Referee, truthful))
+		e.again(e.audit(other.job.Batch), e.machine(game.Referee, truthful))
 		return true
 	},
 	"quarantined": func(e *echo) bool {
@@ -261,7 +261,7 @@ func TestOnlyTheMachinesThatTookTheWrongStepOfAResultAreNamed(t *testing.T) {
 			if length := len(slices.Collect(ledger.ReadVouched(e.Store, e.culprit.Worker))); length != 1 {
 				t.Errorf("an audit of the culprit would find %d results", length)
 			}
-			job, r := e.again(e.audit(1), e.machine(ledger.Referee, truthful)), report.Gather(e.Store, ledger.ReadBatchByID(e.Store, 1))
+			job, r := e.again(e.audit(1), e.machine(game.Referee, truthful)), report.Gather(e.Store, ledger.ReadBatchByID(e.Store, 1))
 			if !job.Alarm {
 				t.Fatal(Describe(job))
 			}

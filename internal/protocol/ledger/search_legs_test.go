@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trust"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -67,7 +68,7 @@ func newRelay(t *testing.T, lied, executable bool) *relay {
 	for id := bonnie; id <= lastHonest; id++ {
 		owner, player := fmt.Sprint("owner", id), Player{}
 		if id == replayer {
-			owner = ledger.Referee
+			owner = game.Referee
 		} else if id <= clyde && lied {
 			player = Player{Kind: Lie, Step: (gambledLeg-1)*stepsPerLeg + 4}
 		}
@@ -132,7 +133,7 @@ func (c *relay) advance(leg *ledgerpb.Job) {
 		return
 	}
 	for w := firstHonest; w <= lastHonest; w++ {
-		if !c.Barred(leg, c.Worker(w).Party()) && c.give(ledger.IDOf(leg), w) {
+		if !c.GameOf(leg).Barred(c.Worker(w).Party()) && c.give(ledger.IDOf(leg), w) {
 			return
 		}
 	}
@@ -166,10 +167,10 @@ func (c *relay) events() map[string]func(*relay) {
 		}
 		if !leg.StartFreed {
 			events[fmt.Sprint("the start of leg ", number, " is lost")] = func(c *relay) {
-				c.Do(Command(&ledgerpb.SetLost{Digest: ledger.RunSpec(leg).Leg.Start.Sha256, Lost: true}))
+				c.Do(Command(&ledgerpb.SetLost{Digest: game.RunSpec(leg).Leg.Start.Sha256, Lost: true}))
 			}
 		}
-		if ledger.Recalled(leg) && c.Needs(leg).Runs > 0 {
+		if game.Recalled(leg) && c.Needs(leg).Runs > 0 {
 			events[fmt.Sprint("a liar runs leg ", number, " again")] = func(c *relay) {
 				liar := c.Seat(fmt.Sprint("liar", c.Horizon()), "w", Player{})
 				c.Cast(c.Horizon(), Player{Kind: Lie, Step: int(leg.Spec.Leg.After) + 4, Seed: 7})
@@ -228,7 +229,7 @@ func (c *relay) check(legs []*ledgerpb.Job) {
 		c.fail("%v", err)
 	}
 	for i, leg := range legs[1:] {
-		stored, before := ledger.ReadBlob(c.Store, ledger.RunSpec(leg).Leg.Start.Sha256) != nil, legs[i]
+		stored, before := ledger.ReadBlob(c.Store, game.RunSpec(leg).Leg.Start.Sha256) != nil, legs[i]
 		acceptedIsStored := ledger.ReadBlob(c.Store, leg.Spec.Leg.Start.Sha256) != nil
 		switch {
 		case !stored && (leg == job && !leg.Astray || c.Needs(leg) != Need{}): // a false start is of no use

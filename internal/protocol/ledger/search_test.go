@@ -350,11 +350,11 @@ func (s *search) movesFrom(p *position) (moves []move) {
 			}
 		}
 		if s.lineup[len(p.job.Attempts)] == 'T' {
-			moves = append(moves, grants(p, ledger.Referee)...)
+			moves = append(moves, grants(p, game.Referee)...)
 		}
 	}
 	for _, a := range p.job.Attempts {
-		if s.reruns && a.Root == nil && a.State != ledger.Granted && a.Owner != ledger.Referee && len(p.job.Attempts) < len(s.lineup) {
+		if s.reruns && a.Root == nil && a.State != ledger.Granted && a.Owner != game.Referee && len(p.job.Attempts) < len(s.lineup) {
 			moves = append(moves, move{name: fmt.Sprintf("grant to the worker of #%d again", a.Id), play: func(p *position) {
 				p.do(&ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: a.Worker})
 			}})
@@ -392,7 +392,7 @@ func grants(p *position, owner string) []move {
 		p.do(c)
 	}
 	moves := []move{{name: "grant to " + owner, play: func(p *position) { grant(p, p.enrol(owner)) }}}
-	for i := -1; i < len(p.job.Attempts) && owner != ledger.Referee; i++ {
+	for i := -1; i < len(p.job.Attempts) && owner != game.Referee; i++ {
 		if (i < 0) != (p.job.Result != nil) && p.misses == 0 {
 			continue // a draw that checks nothing is like a grant with no draw, and is tried only after a miss
 		}
@@ -451,7 +451,7 @@ func (s *search) movesOf(p *position, a *ledgerpb.Attempt, i int) (moves []move)
 	answer := func(what string, f *pb.Finding) {
 		add(what, &ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: f})
 	}
-	letter, hostile := s.lineup[i], a.Owner != ledger.Referee && !s.meek
+	letter, hostile := s.lineup[i], a.Owner != game.Referee && !s.meek
 	r := s.runs[letter]
 	if closed := game.WithID(p.job.Attempts, a.Finishes); closed != nil && letter == 'T' {
 		r = s.leadsTo(closed, slices.Index(p.job.Attempts, closed))
@@ -501,7 +501,7 @@ func (s *search) leadsTo(closed *ledgerpb.Attempt, i int) *run {
 
 // closings lists the moves by which attempt i is closed with a prefix, has its state opened, and gets its finish.
 func (s *search) closings(p *position, a *ledgerpb.Attempt, i int) (moves []move) {
-	for sections := trueSections; sections <= lyingSections && a.State == ledger.Granted && a.Owner != ledger.Referee && p.prefixes < s.prefixes; sections++ {
+	for sections := trueSections; sections <= lyingSections && a.State == ledger.Granted && a.Owner != game.Referee && p.prefixes < s.prefixes; sections++ {
 		moves = append(moves, move{fmt.Sprintf("#%d is closed after section %d", a.Id, sections), func(p *position) {
 			c := TimeOut(a.Id)
 			c.Prefix = &pb.Prefix{Outline: trace.Prefix(s.runs[s.lineup[i]].outline).Cut(sections)}
@@ -515,7 +515,7 @@ func (s *search) closings(p *position, a *ledgerpb.Attempt, i int) (moves []move
 	}
 	if a.Prefix != nil && len(p.job.Attempts) < len(s.lineup) {
 		moves = append(moves, move{name: fmt.Sprintf("grant the finish of #%d", a.Id), play: func(p *position) {
-			p.do(&ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: p.enrol(ledger.Referee), Finishes: a.Id})
+			p.do(&ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: p.enrol(game.Referee), Finishes: a.Id})
 		}})
 	}
 	return moves

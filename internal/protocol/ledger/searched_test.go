@@ -16,7 +16,7 @@ import (
 func (y *yard) lieOnNewMachines(name string) uint32 {
 	b, c := y.join("bonnie", "b"+name, colluder), y.join("clyde", "c"+name, colluder)
 	job := y.finish(y.open(nil, AsExecutable(Spec(Lasting, uint16(y.jobs), 400), 400, 400)), b, c)
-	if !game.Agreed(job) || ledger.Recalled(job) {
+	if !game.Agreed(job) || game.Recalled(job) {
 		y.t.Fatal(Describe(job))
 	}
 	return job.Batch
@@ -24,7 +24,7 @@ func (y *yard) lieOnNewMachines(name string) uint32 {
 
 func TestAnOwnerThatTheOperatorHasSuspendedIsStillSearchedWhenItsResultIsRefuted(t *testing.T) {
 	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	suspendBoth := func(suspended bool) {
 		for _, name := range []string{"bonnie", "clyde"} {
 			y.do(&ledgerpb.SetOwner{Name: name, Suspended: &suspended})
@@ -34,20 +34,20 @@ func TestAnOwnerThatTheOperatorHasSuspendedIsStillSearchedWhenItsResultIsRefuted
 	suspendBoth(false)
 	second, third := y.lieOnNewMachines("second"), y.lieOnNewMachines("third")
 	suspendBoth(true)
-	if y.again(y.audit(second), pool); !ledger.Recalled(y.job(third)) || !y.again(third, pool).Alarm {
+	if y.again(y.audit(second), pool); !game.Recalled(y.job(third)) || !y.again(third, pool).Alarm {
 		t.Error(Describe(y.job(third)))
 	}
 }
 
 func TestAnOlderWrongResultOfASuspendedOwnerHasItsOwnDaySearched(t *testing.T) {
 	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	first, second := y.lieOnNewMachines("first"), y.lieOnNewMachines("second")
 	y.pass(72 * time.Hour)
-	if y.again(y.audit(y.lieOnNewMachines("third")), pool); ledger.Recalled(y.job(second)) {
+	if y.again(y.audit(y.lieOnNewMachines("third")), pool); game.Recalled(y.job(second)) {
 		t.Fatal("the first search has reached it")
 	}
-	if y.again(y.audit(first), pool); !ledger.Recalled(y.job(second)) || !y.again(second, pool).Alarm {
+	if y.again(y.audit(first), pool); !game.Recalled(y.job(second)) || !y.again(second, pool).Alarm {
 		t.Error(Describe(y.job(second)))
 	}
 }
@@ -65,7 +65,7 @@ func TestASilentLiarsResultsUnderAnEarlierNameAreRecalled(t *testing.T) {
 		t.Fatal(Describe(lost))
 	}
 	m.pass(time.Hour)
-	if m.leaderRecallsMore(); !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+	if m.leaderRecallsMore(); !game.Recalled(ledger.ReadJob(m.Store, won)) {
 		t.Error(Describe(ledger.ReadJob(m.Store, won)))
 	}
 }
@@ -78,8 +78,8 @@ func TestAColludersResultsUnderAnEarlierNameAreRecalled(t *testing.T) {
 	y.Seat("bonnie", "later", colluder)
 	job := y.open(nil, AsExecutable(Spec(Lasting, 9, 400), 400, 400))
 	y.finish(job, y.enrol("bonnie", "later", string(was.Key), was.Token), y.join("clyde", "other", colluder))
-	y.again(y.audit(job.Batch), y.join(ledger.Referee, "pool", truthful))
-	if y.do(&ledgerpb.RecallMore{}); !ledger.Recalled(y.job(first)) {
+	y.again(y.audit(job.Batch), y.join(game.Referee, "pool", truthful))
+	if y.do(&ledgerpb.RecallMore{}); !game.Recalled(y.job(first)) {
 		t.Error(Describe(y.job(first)))
 	}
 }
@@ -103,7 +103,7 @@ func TestALiarsEarlierNameIsRecalledThoughEitherNameHasANewKey(t *testing.T) {
 		m.enrol("mal", wiped, "a new key", mal.Token)
 		m.finish(lost, m.north)
 		m.pass(time.Hour)
-		if m.leaderRecallsMore(); !ledger.Recalled(ledger.ReadJob(m.Store, won)) {
+		if m.leaderRecallsMore(); !game.Recalled(ledger.ReadJob(m.Store, won)) {
 			t.Error(wiped, Describe(lost), Describe(ledger.ReadJob(m.Store, won)))
 		}
 	}

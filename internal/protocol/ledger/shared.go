@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -52,7 +53,7 @@ func (b *Batch) NeedsStaging() bool { return b != nil && b.Shared != nil && Runn
 // MayStage reports whether a worker may read what the jobs of running batches share. It need not
 // have been admitted: the admission test would give it all the inputs of a job.
 func (l *Ledger) MayStage(w *Worker) bool {
-	return l.MayWork(w) && w.Owner != Referee && (w.Trusted || l.Party(w.Party()).Weight() > 0)
+	return l.MayWork(w) && w.Owner != game.Referee && (w.Trusted || l.Party(w.Party()).Weight() > 0)
 }
 
 // Stages returns all that a worker may stage.

@@ -18,7 +18,7 @@ func TestAReportDoubtsWhatTheOtherMachinesOfAnExposedOwnerVouchedFor(t *testing.
 	old := m.finish(m.begin(m.join("eve", "e1", colluder)), m.join("mal", "m1", colluder))
 	m.pass(25 * time.Hour)
 	found := m.finish(m.commit(m.blind(m.join("eve", "e2", colluder))), m.join("mal", "m2", colluder))
-	if job := m.again(m.audit(found.Batch), m.join(ledger.Referee, "pool", truthful)); !job.Alarm || !game.Agreed(old) {
+	if job := m.again(m.audit(found.Batch), m.join(game.Referee, "pool", truthful)); !job.Alarm || !game.Agreed(old) {
 		t.Fatal(Describe(old), Describe(job))
 	}
 	doubtful := func() uint32 { return report.Gather(m.Store, ledger.ReadBatchByID(m.Store, 1)).Doubtful }
@@ -40,7 +40,7 @@ func TestAReportDoubtsWhatTheOtherMachinesOfAnExposedOwnerVouchedFor(t *testing.
 // frame has a program refute a root of ada's, which she cannot then defend. She has a result from two days before.
 func frame(t *testing.T) (m *mill, ada, pool *ledger.Worker, job *ledgerpb.Job) {
 	m = newMill(t, 1)
-	ada, pool = m.join("ada", "a", truthful), m.join(ledger.Referee, "pool", truthful)
+	ada, pool = m.join("ada", "a", truthful), m.join(game.Referee, "pool", truthful)
 	m.work(ada, 1)
 	m.pass(48 * time.Hour)
 	m.Cast(m.Horizon(), Player{Kind: Mute, Step: 200})
@@ -98,17 +98,17 @@ func TestAJobOfDriftersGetsAnotherReplayWhenItsPoolIsBarred(t *testing.T) {
 	s.Do(s.Run(s.give(job, s.pool)))
 	s.measure(s.pool, pb.Action_ACTION_QUARANTINE)
 	s.finish(job)
-	if s.drain(s.join(ledger.Referee, "second", truthful), s.north); job.Result == nil {
+	if s.drain(s.join(game.Referee, "second", truthful), s.north); job.Result == nil {
 		t.Errorf("it needs %+v: %s", s.Needs(job), Describe(job))
 	}
 }
 
 func TestTheOldReplayOfAPoolThatWasBarredCountsForNothingInARecall(t *testing.T) {
 	p := newPlot(t, Lasting)
-	mole := p.join(ledger.Referee, "mole", colluder)
+	mole := p.join(game.Referee, "mole", colluder)
 	p.again(p.audit(1), mole)
 	p.measure(mole, pb.Action_ACTION_QUARANTINE)
-	if p.play(Lasting, p.bonnie, p.join("south", "s", truthful)); !ledger.Recalled(p.job(1)) || !ledger.MayStandIn(p.job(1), nil) {
+	if p.play(Lasting, p.bonnie, p.join("south", "s", truthful)); !game.Recalled(p.job(1)) || !ledger.MayStandIn(p.job(1), nil) {
 		t.Error("no other pool may stand in for weight that is away:", Describe(p.job(1)))
 	}
 	if job := p.replayForAlarm(p.again(1, p.north), p.pool); !job.Alarm {

@@ -52,7 +52,7 @@ func TestASilentHeirIsNamedForAStepThatItHasTakenAgain(t *testing.T) {
 	heir := e.machine("cloud", Player{Kind: Mute, Step: 100})
 	e.grantTo(heir, 0)
 	e.commits()
-	if e.drain(e.machine("", truthful), e.machine("", truthful), e.machine(ledger.Referee, truthful)); heir.Faults != 1 { // the auditor checks the step
+	if e.drain(e.machine("", truthful), e.machine("", truthful), e.machine(game.Referee, truthful)); heir.Faults != 1 { // the auditor checks the step
 		t.Error(Describe(e.job))
 	}
 }
@@ -61,7 +61,7 @@ func TestAnHeirIsNoOpponentForALiarThatIsWrongInInheritedSteps(t *testing.T) {
 	e := newEcho(t, "cloud", false)
 	e.grantTo(e.machine("cloud", truthful), 0)
 	e.play(moves((*echo).leaves, (*echo).heirStarts, (*echo).commits, (*echo).delivers))
-	e.grantTo(e.machine(ledger.Referee, truthful), 0)
+	e.grantTo(e.machine(game.Referee, truthful), 0)
 	e.commits()
 	e.LoseTrace(e.run.Id)
 	if e.drain(e.Worker(e.run.Worker)); e.first.Faults != 1 {
@@ -75,7 +75,7 @@ func TestAGambleThatIsLostToTheRefereePutsItsPartyInDoubt(t *testing.T) {
 		if standsIn {
 			e.do(&ledgerpb.HoldDraws{StandIn: true, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Checks: e.job.Attempts[0].Id}}})
 		}
-		e.grantTo(e.machine(ledger.Referee, truthful), 0)
+		e.grantTo(e.machine(game.Referee, truthful), 0)
 		e.commits()
 		e.grantTo(e.machine("", truthful), 0) // it is drawn to check the replay
 		if e.finish(e.job); e.job.StoodIn != standsIn || e.first.Faults != 1 || !e.PartyOf("south").InDoubt() {
@@ -135,7 +135,7 @@ func TestARefutedTrustedWorkerCannotReplayItsOwnResultAgain(t *testing.T) {
 		undoings[how](e)
 		e.pass(time.Hour)
 		e.do(&ledgerpb.RecallMore{})
-		if e.drain(e.culprit, e.machine(ledger.Referee, truthful)); !e.yard.job(1).Alarm {
+		if e.drain(e.culprit, e.machine(game.Referee, truthful)); !e.yard.job(1).Alarm {
 			t.Error(how, Describe(e.yard.job(1)))
 		}
 	}
@@ -147,11 +147,11 @@ func TestAnUpgradeFindsWhoTookTheStepsOfEarlierResults(t *testing.T) {
 		e.play(part.before, part.after, theEnd)
 		amend(e.Store, 'j', func(job *ledgerpb.Job) {
 			for _, a := range job.Attempts {
-				a.InheritedSections, a.Listed = 0, a.Listed && e.Worker(a.Worker).Owner != ledger.Referee
+				a.InheritedSections, a.Listed = 0, a.Listed && e.Worker(a.Worker).Owner != game.Referee
 			}
 		})
 		amend(e.Store, 'w', func(w *ledgerpb.Worker) {
-			if w.SoundFrom = 0; w.Owner == ledger.Referee {
+			if w.SoundFrom = 0; w.Owner == game.Referee {
 				w.Latest = nil
 			}
 		})
@@ -172,7 +172,7 @@ func TestAWrongResultRecallsThoseOfItsHeirToo(t *testing.T) {
 	e.grantTo(heir, 0)
 	e.Bequeath(e.run, e.pastTheLie())
 	e.play(theEnd)
-	if job := e.again(e.audit(1), e.machine(ledger.Referee, truthful)); !job.Alarm || !e.yard.job(earlier.Batch).Doubted {
+	if job := e.again(e.audit(1), e.machine(game.Referee, truthful)); !job.Alarm || !e.yard.job(earlier.Batch).Doubted {
 		t.Error(Describe(job), Describe(e.yard.job(earlier.Batch)))
 	}
 }
@@ -183,7 +183,7 @@ func TestASilentLiarIsNamedThoughAnHeirHadItsRootFirst(t *testing.T) {
 	e.commits()
 	liar := e.machine("", colluder)
 	e.grantTo(liar, 0)
-	whole, pool := e.run, e.machine(ledger.Referee, truthful)
+	whole, pool := e.run, e.machine(game.Referee, truthful)
 	e.Do(e.Run(e.give(e.job, pool)), e.Run(whole))
 	e.LoseTrace(whole.Id)
 	if e.drain(e.machine("", truthful), pool); liar.Faults != 1 {
@@ -212,7 +212,7 @@ func TestAPrefixThatIsRefutedInARecallHoldsTheResultsOfItsMachine(t *testing.T) 
 	other.play(moves((*echo).culpritStarts, (*echo).leaves))
 	left := other.run
 	other.grantTo(e.machine("", truthful), 0)
-	e.machine(ledger.Referee, truthful)
+	e.machine(game.Referee, truthful)
 	e.audit(job.Batch) // which keeps the job open after that run
 	e.finish(job)
 	if held, _ := ledger.ReadBacklog(e.Store, ledger.ReadBatchByID(e.Store, 1)); !left.Exposed || left.Released || !held {
@@ -251,7 +251,7 @@ func TestAnUpgradeRecallsTheResultsOfAMachineThatWasFoundWrong(t *testing.T) {
 				}
 			})
 			e.upgradeFromData(5)
-			pool := part.owner == ledger.Referee
+			pool := part.owner == game.Referee
 			held, _ := ledger.ReadBacklog(e.Store, ledger.ReadBatchByID(e.Store, 1))
 			e.do(&ledgerpb.RecallMore{})
 			if want := verdict || !pool; held != want || e.yard.job(1).Doubted != want || e.Worker(e.culprit.Id).Trusted != pool {

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -12,7 +13,7 @@ import (
 func TestACheatThatNeverAnswersCannotKeepARecallFromATrustedReplay(t *testing.T) {
 	y := newYard(t)
 	flaky, north := y.join("cloud", "flaky", truthful), y.join("north", "n", truthful)
-	dee, pool := y.join("dee", "d", Player{Kind: Mute, Step: 200}), y.join(ledger.Referee, "pool", truthful)
+	dee, pool := y.join("dee", "d", Player{Kind: Mute, Step: 200}), y.join(game.Referee, "pool", truthful)
 	y.play(Lasting, flaky, north)
 	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 200})
 	y.play(Lasting, flaky, north)

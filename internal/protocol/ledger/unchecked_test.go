@@ -58,7 +58,7 @@ func (m *mill) signedRun(w *ledger.Worker) *ledgerpb.Job {
 
 func TestOneMachineIsNotBothVouchersOfAJob(t *testing.T) {
 	m := newMill(t, 1)
-	pool := m.join(ledger.Referee, "pool", truthful)
+	pool := m.join(game.Referee, "pool", truthful)
 	m.signedRun(m.join("east", "lent", colluder)) // its key is its name, and its fault repeats
 	job := m.signedRun(m.join("west", "lent", colluder))
 	if job.Result != nil || !m.Needs(job).Replay {
@@ -113,7 +113,7 @@ func TestARecallThatWasGivenUpOpensWhenAWorkerIsTrusted(t *testing.T) {
 	p.do(TimeOut(p.Horizon() - 1))
 	p.again(1, p.join("buck", "third", colluder))
 	p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(p.job(1).Attempts))})
-	if p.measure(p.join("lab", "new", truthful), pb.Action_ACTION_TRUST); !ledger.Recalled(p.job(1)) {
+	if p.measure(p.join("lab", "new", truthful), pb.Action_ACTION_TRUST); !game.Recalled(p.job(1)) {
 		t.Error(Describe(p.job(1)))
 	}
 }

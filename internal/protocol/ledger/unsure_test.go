@@ -44,7 +44,7 @@ func TestAnExecutableWithNoOneRightResultGetsAnAlarmAndSuspendsNobody(t *testing
 	y := newYard(t)
 	a, b := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky)
 	y.gamble(a, b)
-	y.again(y.audit(1), y.join(ledger.Referee, "pool", truthful))
+	y.again(y.audit(1), y.join(game.Referee, "pool", truthful))
 	var reasons string
 	for _, alarm := range ledger.ReadAlarms(y.Store, nil, nil) {
 		reasons += alarm.Reason
@@ -57,7 +57,7 @@ func TestAnExecutableWithNoOneRightResultGetsAnAlarmAndSuspendsNobody(t *testing
 
 func TestOwnersThatShareSuchARootBeforeAcceptanceAreNotTakenForColluders(t *testing.T) {
 	y := newYard(t)
-	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(game.Referee, "pool", truthful)
 	y.Program = gambler{}
 	job := y.open(nil, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
 	for _, w := range []*ledger.Worker{a, b, pool} {
@@ -73,7 +73,7 @@ func TestOwnersThatShareSuchARootBeforeAcceptanceAreNotTakenForColluders(t *test
 // Nobody can tell them from those honest owners.
 func TestColludersWhoLieWhereTheCheckStopsAreStillRecalledAndDoubted(t *testing.T) {
 	y := newYard(t)
-	a, b, pool := y.join("bonnie", "b", unlucky), y.join("clyde", "c", unlucky), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("bonnie", "b", unlucky), y.join("clyde", "c", unlucky), y.join(game.Referee, "pool", truthful)
 	y.gamble(a, b)
 	y.gamble(a, b)
 	if y.again(y.audit(1), pool); !y.job(1).Alarm || !y.again(2, pool).Alarm {
@@ -123,7 +123,7 @@ func TestAWrongStepInAnAcceptedRootSuspendsOnlyTheOwnerThatWasConvictedForIt(t *
 
 func TestOwnersWhoseRootIsOverruledAfterAStepsCheckStopsAreNotTakenForColluders(t *testing.T) {
 	y := newYard(t)
-	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(game.Referee, "pool", truthful)
 	y.Program = gambler{}
 	job := y.open(&pb.BatchOptions{}, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
 	y.finish(y.finish(job, a), b, pool)
@@ -149,7 +149,7 @@ func (y *yard) cannotRepeat(job *ledgerpb.Job, workers ...*ledger.Worker) {
 func TestOwnersThatCannotRepeatARootWhichAReplayOverrulesInARecallAreNotTakenForColluders(t *testing.T) {
 	y := newYard(t)
 	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
-	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("ada", "a", unlucky), y.join("bob", "b", unlucky), y.join(game.Referee, "pool", truthful)
 	y.gamble(north, south)
 	y.Program = Toy{}
 	y.Cast(y.Horizon(), liar)
@@ -167,7 +167,7 @@ func TestOwnersThatCannotRepeatARootWhichAReplayOverrulesInARecallAreNotTakenFor
 
 func TestOwnersThatShareARootWhichTheRefereeHasCheckedAreStillCounted(t *testing.T) {
 	y := newYard(t)
-	a, b, pool := y.join("bonnie", "b", unlucky), y.join("clyde", "c", unlucky), y.join(ledger.Referee, "pool", truthful)
+	a, b, pool := y.join("bonnie", "b", unlucky), y.join("clyde", "c", unlucky), y.join(game.Referee, "pool", truthful)
 	job := y.open(nil, AsExecutable(Spec(Lasting, 1, 70), nearBound, 70))
 	for _, w := range []*ledger.Worker{a, b, pool} {
 		y.give(job, w)

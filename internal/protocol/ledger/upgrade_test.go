@@ -99,7 +99,7 @@ func (y *yard) wantNoBlame() {
 func olderResult(t *testing.T, nature Nature) (y *yard, third, pool *ledger.Worker) {
 	y = unaudited(t)
 	y.play(nature, y.join("north", "n", truthful), y.join("south", "s", truthful))
-	now := y.upgrade(y.join("east", "e", truthful), y.join(ledger.Referee, "pool", truthful))
+	now := y.upgrade(y.join("east", "e", truthful), y.join(game.Referee, "pool", truthful))
 	return y, now[0], now[1]
 }
 
@@ -146,7 +146,7 @@ func TestAWrongResultThatNoUpgradeCanExplainGetsAnAlarmFromTwoReplays(t *testing
 	} {
 		y := unaudited(t)
 		y.play(Lasting, y.join("bonnie", "b", c.pair), y.join("clyde", "c", c.pair))
-		pool := y.upgrade(y.join(ledger.Referee, "pool", truthful))[0]
+		pool := y.upgrade(y.join(game.Referee, "pool", truthful))[0]
 		y.audit(1)
 		for _, p := range c.replays {
 			y.replayOlder(1, pool, p)
@@ -162,7 +162,7 @@ func TestAConvictionAfterAnUpgradeRecallsOlderResultsToAReplay(t *testing.T) {
 	y := unaudited(t)
 	bonnie, clyde := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
 	y.play(Lasting, bonnie, clyde)
-	now := y.upgrade(bonnie, y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful))
+	now := y.upgrade(bonnie, y.join("north", "n", truthful), y.join(game.Referee, "pool", truthful))
 	y.play(Lasting, now[0], now[1])
 	if job := y.replayOlder(1, y.jail(now[2]), truthful); job.Recall != pb.Recall_RECALL_BLOCKED || !y.MayWork(y.Worker(clyde.Id)) {
 		t.Error(Describe(job))
@@ -175,7 +175,7 @@ func TestALostOutputOfAnOlderJobIsComputedAgain(t *testing.T) {
 		c.do(Stage("mon", nil, Spec(Lasting, 1, 400)))
 		c.Do(c.Grant(monday, c.join("north", "n", truthful).Id))
 		c.deliver(c.join("south", "s", truthful), "restart")
-		pool := c.jail(c.upgrade(c.join(ledger.Referee, "pool", truthful))[0])
+		pool := c.jail(c.upgrade(c.join(game.Referee, "pool", truthful))[0])
 		if c.setLost("restart", true); c.Needs(c.job(1)) != (Need{Replay: true}) {
 			t.Fatalf("it needs %+v", c.Needs(c.job(1)))
 		}
@@ -189,11 +189,11 @@ func TestALostOutputOfAnOlderJobIsComputedAgain(t *testing.T) {
 func TestAJobThatAnUpgradeStartsAgainIsAcceptedOnlyWithAReplay(t *testing.T) {
 	y := unaudited(t)
 	y.start(y.join("north", "n", truthful)) // the honest worker is never heard
-	now := y.upgrade(y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful))
+	now := y.upgrade(y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder), y.join("south", "s", truthful), y.join(game.Referee, "pool", truthful))
 	if job := y.again(1, now[0], now[1]); job.Result != nil || len(job.EarlierAttempts) != 1 || game.Older(job) {
 		t.Fatal(Describe(job))
 	}
-	if job := y.again(1, now[3], now[2]); !slices.Equal(job.Result.GetOwners(), []string{ledger.Referee, "south"}) {
+	if job := y.again(1, now[3], now[2]); !slices.Equal(job.Result.GetOwners(), []string{game.Referee, "south"}) {
 		t.Error(Describe(job))
 	}
 	y.wantNoBlame()
@@ -205,12 +205,12 @@ func TestAnUpgradeIsNoAmnestyForAGambleThatIsInDispute(t *testing.T) {
 	y.play(Lasting, bonnie, clyde)
 	y.play(Lasting, bonnie)
 	y.Do(y.Grant(tuesday, north.Id))
-	if job := y.commit(y.Job(tuesday)); len(job.Disputes) != 1 || ledger.Recalled(y.job(1)) {
+	if job := y.commit(y.Job(tuesday)); len(job.Disputes) != 1 || game.Recalled(y.job(1)) {
 		t.Fatal(Describe(job))
 	}
 	y.play(Lasting, y.join("bonnie", "another", colluder), clyde)
 	y.upgrade()
-	if !ledger.Recalled(y.job(1)) || !ledger.Recalled(y.job(3)) || y.Party("bonnie").InDoubt() || y.Batch(2).OpenDisputes != 0 {
+	if !game.Recalled(y.job(1)) || !game.Recalled(y.job(3)) || y.Party("bonnie").InDoubt() || y.Batch(2).OpenDisputes != 0 {
 		t.Error(Describe(y.job(1)), Describe(y.job(2)))
 	}
 	y.wantNoBlame()
@@ -219,7 +219,7 @@ func TestAnUpgradeIsNoAmnestyForAGambleThatIsInDispute(t *testing.T) {
 func TestAnOlderResultThatWasRefutedGetsItsAlarm(t *testing.T) {
 	y := unaudited(t)
 	y.play(Lasting, y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder))
-	pool := y.join(ledger.Referee, "pool", truthful)
+	pool := y.join(game.Referee, "pool", truthful)
 	y.audit(1)
 	y.Do(y.Grant(monday, pool.Id))
 	job := y.commit(y.Job(monday))

@@ -52,7 +52,7 @@ func (t *tx) list(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	if p == nil { // the referee is no party
 		return
 	}
-	if p.Latest = w.Latest; !IsEarlierLeg(job) { // with 80 legs, a doubt would otherwise end 80 times as soon
+	if p.Latest = w.Latest; !game.IsEarlierLeg(job) { // with 80 legs, a doubt would otherwise end 80 times as soon
 		p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 		if p.Doubt > 0 {
 			p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()

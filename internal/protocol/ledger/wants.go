@@ -13,7 +13,7 @@ import (
 // Package game says what a job wants. This file says which workers meet a want.
 
 // Wants returns all that an open job lacks or would take.
-func (l *Ledger) Wants(job *ledgerpb.Job) game.Wants { return l.gameOf(job).Wants() }
+func (l *Ledger) Wants(job *ledgerpb.Job) game.Wants { return l.GameOf(job).Wants() }
 
 // Meets reports whether a job wants a run that w may make.
 func (l *Ledger) Meets(job *ledgerpb.Job, w *Worker) bool {
@@ -30,12 +30,12 @@ func (l *Ledger) meets(job *ledgerpb.Job, want game.Want, w *Worker) bool {
 	case game.Drawn:
 		return want.Party == party
 	case game.Anyone:
-		return !w.Trusted && !l.Barred(job, party) && !l.LeftOut(job, party)
+		return !w.Trusted && !l.GameOf(job).Barred(party) && !game.LeftOut(job, party, l.ClockMs())
 	case game.Member:
 		closed := game.WithID(job.Attempts, want.Attempt)
-		return !w.Trusted && (closed == nil && want.Party == party || closed != nil && l.runner(w).SpeaksFor(closed)) && !l.LeftOut(job, party)
+		return !w.Trusted && (closed == nil && want.Party == party || closed != nil && l.runner(w).SpeaksFor(closed)) && !game.LeftOut(job, party, l.ClockMs())
 	case game.TrustedWorker:
-		return trust.With(w.Worker, job.Spec) && !l.Barred(job, party)
+		return trust.With(w.Worker, job.Spec) && !l.GameOf(job).Barred(party)
 	}
 	return false
 }
@@ -57,7 +57,7 @@ func (l *Ledger) MayYetNeed(w *Worker, fitting iter.Seq[*Batch], canRun func(*le
 		}
 	}
 	for job := range searched {
-		if canRun(job) && l.takesUntrustedRuns(job) && (Undecided(job) && !l.Barred(job, w.Party()) || l.Meets(job, w) && !w.Trusted) {
+		if canRun(job) && l.takesUntrustedRuns(job) && (game.Undecided(job) && !l.GameOf(job).Barred(w.Party()) || l.Meets(job, w) && !w.Trusted) {
 			return true
 		}
 	}
@@ -70,7 +70,7 @@ func (l *Ledger) AwaitsWorker(b *Batch) bool {
 		return true
 	}
 	for _, job := range b.open {
-		if Undecided(job) && game.Quiet(job) && l.takesUntrustedRuns(job) {
+		if game.Undecided(job) && game.Quiet(job) && l.takesUntrustedRuns(job) {
 			return true
 		}
 	}
@@ -78,5 +78,5 @@ func (l *Ledger) AwaitsWorker(b *Batch) bool {
 }
 
 func (l *Ledger) takesUntrustedRuns(job *ledgerpb.Job) bool {
-	return !l.Parked(job.Spec) && !l.HeldBack(job) && !game.AwaitsReplay(job)
+	return !l.Parked(job.Spec) && !l.GameOf(job).HeldBack() && !game.AwaitsReplay(job)
 }

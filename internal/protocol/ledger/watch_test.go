@@ -24,7 +24,7 @@ type watch struct {
 func newWatch(t *testing.T) *watch {
 	w := &watch{yard: newYard(t)}
 	w.ada, w.bob = w.join("ada", "a", truthful), w.join("bob", "b", truthful)
-	w.north, w.pool = w.join("north", "n", truthful), w.join(ledger.Referee, "pool", truthful)
+	w.north, w.pool = w.join("north", "n", truthful), w.join(game.Referee, "pool", truthful)
 	return w
 }
 
@@ -105,7 +105,7 @@ func TestADriftThatShowedHasOnlyTheLatestResultsReplayed(t *testing.T) {
 		w.replays(20, w.runsOf(steps))
 		w.drift(1)
 		for batch := 1; batch <= 20; batch++ {
-			if job := w.job(uint32(batch)); ledger.Recalled(job) != (batch > 20-want) {
+			if job := w.job(uint32(batch)); game.Recalled(job) != (batch > 20-want) {
 				t.Errorf("result %d of 20, of %d steps: %s", batch, steps, Describe(job))
 			}
 		}
@@ -190,7 +190,7 @@ func TestAResultWithinTwoMarksIsReplayedEvenIfOneHasEnded(t *testing.T) {
 		for range 20 {
 			w.finish(w.open(nil, w.spec(shortRun)), w.ada, w.north)
 		}
-		if drift(w.bob); !ledger.Recalled(w.job(shared)) || !w.Needs(w.job(shared)).Replay {
+		if drift(w.bob); !game.Recalled(w.job(shared)) || !w.Needs(w.job(shared)).Replay {
 			t.Error(adaDriftsFirst, Describe(w.job(shared)))
 		}
 	}

@@ -156,7 +156,7 @@ func TestAWitnessThatFlipsABitRefutesNoTrueRootOfACancelledJob(t *testing.T) {
 				later = flip
 			}
 			q.Cast(q.Horizon(), flip)
-			q.leadFor(2*time.Minute, q.north, q.join(ledger.Referee, "faulty", later))
+			q.leadFor(2*time.Minute, q.north, q.join(game.Referee, "faulty", later))
 			if a := q.job(1).Attempts; len(a) < 3 || a[1].Refuted != nil || a[1].Exposed || !game.Refuted(a[2]) || q.Job(monday) != nil {
 				t.Error(step, always, Describe(q.job(1)))
 			}
@@ -171,7 +171,7 @@ func TestAWitnessThatFlipsABitRefutesNoTrueRootOfACancelledJob(t *testing.T) {
 func TestTheSearchForAWitnessDoesNotHoldUpARetry(t *testing.T) {
 	q := newInquest(t)
 	job := q.wiped(q.join("eve", "e", liar))
-	if q.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !ledger.Recalled(job) || ledger.ReadRechecking(q.Store, 1) {
+	if q.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !game.Recalled(job) || ledger.ReadRechecking(q.Store, 1) {
 		t.Error("a search counts as a check:", Describe(job))
 	}
 	if q.audit(1); !ledger.ReadRechecking(q.Store, 1) {

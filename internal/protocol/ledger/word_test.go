@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -26,7 +27,7 @@ func TestWhatAnExposedWorkerConfirmedIsRecalledAgain(t *testing.T) {
 		p, cyd := confirmByAccomplice(t)
 		p.Cast(p.Horizon(), Player{Kind: kind, Step: 100})
 		p.play(Lasting, cyd, p.north, p.pool)
-		if cyd.Barred() || !ledger.Recalled(p.job(1)) || !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm {
+		if cyd.Barred() || !game.Recalled(p.job(1)) || !p.replayForAlarm(p.again(1, p.north), p.pool).Alarm {
 			t.Error(kind, Describe(p.job(1)))
 		}
 	}
@@ -41,7 +42,7 @@ func TestAWorkerThatEscapedAVerdictEndsNoRecallUntilItIsReinstated(t *testing.T)
 		if p.play(Lasting, cyd, p.north, p.pool); reinstated {
 			p.measure(cyd, pb.Action_ACTION_REINSTATE)
 		}
-		if job := p.again(1, cyd); len(job.Attempts) != 3 || ledger.Recalled(job) == reinstated {
+		if job := p.again(1, cyd); len(job.Attempts) != 3 || game.Recalled(job) == reinstated {
 			t.Error(reinstated, Describe(job))
 		}
 	}
@@ -71,7 +72,7 @@ func TestAnAuditDoesNotTakeTheOldWordOfATrustedWorkerThatHasBeenBarred(t *testin
 		"suspended":     {"lab", func(p plot, w *ledger.Worker) { p.do(&ledgerpb.SetOwner{Name: "lab", Suspended: new(true)}) }},
 		"revoked":       {"lab", func(p plot, w *ledger.Worker) { p.do(&ledgerpb.RevokeTokens{Owner: "lab"}) }},
 		"trusted again": {"lab", again},
-		"a node's pool": {ledger.Referee, again},
+		"a node's pool": {game.Referee, again},
 	} {
 		p := newPlot(t, Lasting)
 		mole := p.join(c.owner, "mole", colluder)
@@ -82,7 +83,7 @@ func TestAnAuditDoesNotTakeTheOldWordOfATrustedWorkerThatHasBeenBarred(t *testin
 		if c.bar(p, mole); report.Replayed(p.Store, p.job(1)) {
 			t.Error(name, "it still counts as replayed")
 		}
-		if p.audit(1); !ledger.Recalled(p.job(1)) || !p.again(1, p.pool).Alarm {
+		if p.audit(1); !game.Recalled(p.job(1)) || !p.again(1, p.pool).Alarm {
 			t.Error(name, Describe(p.job(1)))
 		}
 	}
@@ -126,7 +127,7 @@ func TestAReportDoubtsTheResultsOfAnOwnerThatTheOperatorHasSuspended(t *testing.
 func TestReplaysThatNeverAnswerRefuteNoAcceptedRoot(t *testing.T) {
 	for silent := 1; silent <= 4; silent++ {
 		y := newYard(t)
-		bad, pool := y.join(ledger.Referee, "bad", Player{Kind: Mute, Step: 200}), y.join(ledger.Referee, "pool", truthful)
+		bad, pool := y.join(game.Referee, "bad", Player{Kind: Mute, Step: 200}), y.join(game.Referee, "pool", truthful)
 		y.play(Lasting, y.join("ada", "a", truthful), y.join("bob", "b", truthful))
 		y.audit(1)
 		for range silent {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -16,7 +17,7 @@ func gone(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 
 func replays(job *ledgerpb.Job) (n int) {
 	for _, a := range job.Attempts {
-		if a.Owner == ledger.Referee {
+		if a.Owner == game.Referee {
 			n++
 		}
 	}
@@ -123,7 +124,7 @@ func TestAJobEndsThoughItsHoldersAndItsReplayVanishBetweenElections(t *testing.T
 			s.Do(s.Run(s.Worker(pool).Held[0]))
 		}
 		s.stalling[ada], s.stalling[eve], s.stalling[pool] = gone, gone, gone
-		s.Seat(ledger.Referee, "other", honestPlayer)
+		s.Seat(game.Referee, "other", honestPlayer)
 		s.hire(1)
 		for range 3 {
 			s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})

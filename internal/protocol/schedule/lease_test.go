@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -15,7 +16,7 @@ func stuck(*ledgerpb.Heartbeat, []ledger.Held) {}
 
 // withoutReplays takes the pool away, so that nothing can overtake a run.
 func (s *shift) withoutReplays() {
-	s.stalling[s.WorkerNamed(ledger.Referee, "pool").Id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
+	s.stalling[s.WorkerNamed(game.Referee, "pool").Id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 }
 
 // owing returns a shift in which one worker, now stuck, has just been asked a

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -26,7 +27,7 @@ func TestAReplayLeavesANodeThatIsHeldUpButOnlyOnce(t *testing.T) {
 	const jobs = 6
 	for _, everyNode := range []bool{false, true} {
 		s := newShift(t, replayedInFull("night", jobs))
-		second := s.Seat(ledger.Referee, "pool-2", ledgertest.Player{Kind: ledgertest.Honest})
+		second := s.Seat(game.Referee, "pool-2", ledgertest.Player{Kind: ledgertest.Honest})
 		s.hire(2)
 		if s.stalling[1] = heldUp; everyNode {
 			s.stalling[second] = heldUp
@@ -44,7 +45,7 @@ func TestAReplayLeavesANodeThatIsHeldUpButOnlyOnce(t *testing.T) {
 
 func TestTwoNodesThatWereHeldUpOnceDoNotLeaveAJobToEachOther(t *testing.T) {
 	s := newShift(t, replayedInFull("mon", 1))
-	nodes := []uint32{1, s.Seat(ledger.Referee, "pool-2", ledgertest.Player{Kind: ledgertest.Honest})}
+	nodes := []uint32{1, s.Seat(game.Referee, "pool-2", ledgertest.Player{Kind: ledgertest.Honest})}
 	s.hire(2)
 	for i, next := range []string{"tue", "wed"} {
 		s.Do(s.Grant(ledger.JobID{Batch: uint32(i + 1)}, nodes[i]))

@@ -53,7 +53,7 @@ func playInPauses(t *testing.T, seeds uint64, meddle func(*rand.Rand, *ledgertes
 				ledgertest.Command(&ledgerpb.Tested{Worker: id, Program: []byte("toy"), Passed: true}))
 			heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: id, Capacity: &pb.Capacity{Slots: 2, Staged: []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}}})
 		}
-		for _, owner := range []string{ledger.Referee, "x", "y", "z"} {
+		for _, owner := range []string{game.Referee, "x", "y", "z"} {
 			enrol(owner)
 		}
 		var submitted int

@@ -37,7 +37,7 @@ func newShift(t *testing.T, stage *ledgerpb.Stage) *shift {
 	s.scheduler = schedule.New(s.Ledger, timeouts, [32]byte{})
 	s.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.scheduler.Notice(changes) }
 	s.Do(ledgertest.Command(stage))
-	s.Seat(ledger.Referee, "pool", ledgertest.Player{Kind: ledgertest.Honest})
+	s.Seat(game.Referee, "pool", ledgertest.Player{Kind: ledgertest.Honest})
 	return s
 }
 

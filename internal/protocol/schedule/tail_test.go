@@ -206,7 +206,7 @@ func TestTheRefereeDoesNotRaceARunThatHasNoPartnerYet(t *testing.T) {
 	only := s.hire(1)
 	s.pass(beat * 3)
 	s.slowly(only, time.Minute, time.Minute)
-	if s.pass(5 * time.Second); s.runs[s.WorkerNamed(ledger.Referee, "pool").Id] > 0 {
+	if s.pass(5 * time.Second); s.runs[s.WorkerNamed(game.Referee, "pool").Id] > 0 {
 		t.Error("it ran jobs for a fleet of one owner")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -45,7 +46,7 @@ func TestALateRootIsJudgedThoughItsWorkerHasLeftAgain(t *testing.T) {
 		t.Fatal(ledgertest.Describe(accepted))
 	}
 	s.Do(ledgertest.Command(ledgertest.LateRoot(north, lost, accepted.Spec, ledgertest.Player{Kind: ledgertest.Lie, Step: 1})))
-	if job := ledger.ReadJob(s.Store, monday); !ledger.Recalled(job) {
+	if job := ledger.ReadJob(s.Store, monday); !game.Recalled(job) {
 		t.Fatal(ledgertest.Describe(job))
 	}
 	s.pass(time.Minute)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -17,7 +18,7 @@ func behindThePool(t *testing.T) *shift {
 		s.timeOut(ledger.JobID{Batch: 1, Index: index}, leaver)
 	}
 	s.stalling[leaver] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
-	pool := s.WorkerNamed(ledger.Referee, "pool")
+	pool := s.WorkerNamed(game.Referee, "pool")
 	s.plod(pool.Id)
 	for len(pool.Held) == 0 && s.beats < 600 {
 		s.pass(beat)

@@ -39,7 +39,7 @@ type standing struct {
 }
 
 func readStanding(l *ledger.Ledger, w *ledger.Worker, warned bool, now time.Time) standing {
-	s := standing{readAt: now, warned: warned, party: w.Party(), mostSlots: maxSlots, trusted: w.Trusted, pool: w.Owner == ledger.Referee}
+	s := standing{readAt: now, warned: warned, party: w.Party(), mostSlots: maxSlots, trusted: w.Trusted, pool: w.Owner == game.Referee}
 	if declared := l.Owner(w.Owner).GetSlots(); declared > 1 && !s.trusted {
 		s.mostSlots = min(maxSlots, maxPerDeclared*uint64(declared))
 	}

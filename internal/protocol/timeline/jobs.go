@@ -106,7 +106,7 @@ func (s *sums) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, nowMs 
 		s.workMs, s.wide = s.workMs+2*meanMs*float64(cores), s.wide || cores > 1
 		s.path.follow(job, game.Want{}, 0)
 	}
-	if ledger.IsEarlierLeg(job) {
+	if game.IsEarlierLeg(job) {
 		return
 	}
 	first := ledger.ReadFirstLeg(r, job)

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -97,7 +97,7 @@ func TestTheTimeWithNoNodeIsCountedByTheNext(t *testing.T) {
 
 func TestANodesOwnBusySlotIsCounted(t *testing.T) {
 	n, m := newNight(t, 1), NewMeter(at(0))
-	n.talker(m, n.Seat(ledger.Referee, "pool", ledgertest.Player{}), 3).say(0, Amounts{}, Amounts{computing: 1, unexplained: 2})
+	n.talker(m, n.Seat(game.Referee, "pool", ledgertest.Player{}), 3).say(0, Amounts{}, Amounts{computing: 1, unexplained: 2})
 	slots := m.Take(at(1)).Explained(AwaitingStart)
 	if count := slots.Count(); count.TrustedBusy != 1 || count.TrustedIdle+count.Idle+count.Running > 0 {
 		t.Error("one trusted slot is busy, and the count is", count)

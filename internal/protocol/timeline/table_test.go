@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -32,13 +33,13 @@ func TestTheLastJobSaysWhyItWasLast(t *testing.T) {
 			n.pass(9)
 			n.Do(ledgertest.Command(ledgertest.TimeOut(lost.Id)))
 			n.run(last, n.a, 1)
-			n.run(last, n.Seat(ledger.Referee, "pool", ledgertest.Player{}), 1)
+			n.run(last, n.Seat(game.Referee, "pool", ledgertest.Player{}), 1)
 		}},
 		{onReplay, "on cy/c", func(n *night) {
 			n.run(last, n.a, 1)
 			n.Do(ledgertest.Command(ledgertest.TimeOut(n.grantIn(1, last, n.c).Id)))
 			n.pass(9)
-			n.run(last, n.Seat(ledger.Referee, "pool", ledgertest.Player{}), 1)
+			n.run(last, n.Seat(game.Referee, "pool", ledgertest.Player{}), 1)
 		}},
 		{inDispute, "from lou/l", func(n *night) {
 			n.run(last, n.a, 1)

@@ -21,7 +21,7 @@ func Unstarted(store ledger.Reader, id JobID) *Job {
 func ofJob(l *ledger.Ledger, r *ledgerpb.Job) *Job {
 	j := &Job{
 		Key: Key{r}, JobID: ledger.IDOf(r), Name: r.Name, Spec: r.Spec, RunMs: r.RunMs,
-		Open: l.Job(ledger.IDOf(r)) == r, Ended: r.Result != nil, Undecided: ledger.Undecided(r), Recalled: ledger.Recalled(r),
+		Open: l.Job(ledger.IDOf(r)) == r, Ended: r.Result != nil, Undecided: game.Undecided(r), Recalled: game.Recalled(r),
 		OwesChecks: r.Result != nil && !game.Agreed(r), Sampled: r.Sampled, Disputed: len(r.Disputes) > 0,
 		NeedsReplay: r.NeedsReplay || r.AllMarked,
 		Roots:       ledger.Commitments(r), RecentAttempts: len(game.RecentAttempts(r)),
@@ -36,7 +36,7 @@ func ofJob(l *ledger.Ledger, r *ledgerpb.Job) *Job {
 	if !j.Open {
 		return j
 	}
-	j.Parked, j.OnlyAccuses = l.Parked(r.Spec), ledger.SeeksOpponent(r)
+	j.Parked, j.OnlyAccuses = l.Parked(r.Spec), game.SeeksOpponent(r)
 	j.Replaying, j.Replayed, j.ExpectedRuns = game.Replaying(r), game.Replayed(r), game.ExpectedRuns(r)
 	if game.Exhausted(r) {
 		return j
@@ -51,7 +51,7 @@ func ofJob(l *ledger.Ledger, r *ledgerpb.Job) *Job {
 // addChoices is for a job that lacks a run.
 func (j *Job) addChoices(l *ledger.Ledger, r *ledgerpb.Job) {
 	j.LacksThirdParty = j.Wants.Has(game.Replay, game.NoThirdParty)
-	j.Yields = l.Yields(r)
+	j.Yields = l.GameOf(r).Yields()
 	j.Gamble = j.Yields && l.MayBeWonGamble(r)
 	for _, a := range l.Checkable(r) {
 		j.Checkable = append(j.Checkable, a.Id)
@@ -63,7 +63,7 @@ func (j *Job) addChoices(l *ledger.Ledger, r *ledgerpb.Job) {
 			parties = append(parties, a.VouchedAs, l.Owner(l.Worker(a.Worker).Owner).GetParty())
 		}
 		for _, party := range parties {
-			if party != "" && !slices.Contains(j.barred, party) && l.Barred(r, party) {
+			if party != "" && !slices.Contains(j.barred, party) && l.GameOf(r).Barred(party) {
 				j.barred, j.barsInvited = append(j.barred, party), j.barsInvited || l.Invited(party)
 			}
 		}
@@ -83,11 +83,11 @@ func (j *Job) addDebts(l *ledger.Ledger, r *ledgerpb.Job) {
 		switch closed := game.WithID(r.Attempts, want.Attempt); {
 		case want.Who != game.Member:
 		case closed == nil:
-			if !l.LeftOut(r, want.Party) {
+			if !game.LeftOut(r, want.Party, l.ClockMs()) {
 				j.Heirs = append(j.Heirs, Heir{Party: want.Party})
 			}
 		case closed.Interchangeable && l.Owner(closed.Owner).GetInterchangeable():
-			if !l.LeftOut(r, l.Owner(closed.Owner).Party) {
+			if !game.LeftOut(r, l.Owner(closed.Owner).Party, l.ClockMs()) {
 				j.Heirs = append(j.Heirs, Heir{Owner: closed.Owner})
 			}
 		case l.MayInherit(r, l.Worker(closed.Worker)):
@@ -112,7 +112,7 @@ func ofAttempt(l *ledger.Ledger, h ledger.Held, open bool) Attempt {
 		a.PrefixTo, a.Sections = game.PrefixOf(r).LastState(job.Spec), game.PrefixOf(r).Sections()
 	}
 	if a.Committed && open {
-		a.Stands, a.Opposed, a.Spent = game.Stands(job, r), game.Opposed(job, r), ledger.Spent(h)
+		a.Stands, a.Opposed, a.Spent = game.Stands(job, r), game.Opposed(job, r), game.Spent(h.Job, h.Attempt)
 	}
 	if a.Awaited() && open {
 		a.InDispute, a.HasOtherHolder = game.DisputeOf(job, r) != nil, l.HasOtherHolder(h)

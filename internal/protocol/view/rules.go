@@ -86,7 +86,7 @@ func (r *Rules) Weights(job *Job, first string) iter.Seq2[string, uint64] {
 // Rests reports whether a party rests from a job, for having given the same wrong result again and again.
 func (r *Rules) Rests(job *Job, party string) bool {
 	r.pause()
-	return r.ledger.RestsAfterRepeats(job.Key.record, party)
+	return game.RestsAfterRepeats(job.Key.record, party, r.ledger.ClockMs())
 }
 
 // HasBarredWorker reports whether a party has one.
@@ -146,7 +146,7 @@ func (r *Rules) StillJobs() iter.Seq2[JobID, Stillness] {
 		for _, id := range r.ledger.OpenJobs() {
 			r.pause()
 			job := r.ledger.Job(id)
-			if job == nil || slices.ContainsFunc(job.Attempts, active) || r.ledger.Parked(job.Spec) || r.ledger.HeldBack(job) {
+			if job == nil || slices.ContainsFunc(job.Attempts, active) || r.ledger.Parked(job.Spec) || r.ledger.GameOf(job).HeldBack() {
 				continue
 			}
 			if !yield(id, Stillness{Key{job}, len(job.Attempts), len(job.Draws), ledger.Commitments(job)}) {

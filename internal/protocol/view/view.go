@@ -18,10 +18,10 @@ import (
 const (
 	MaxAttempts  = game.MaxAttempts
 	MaxAsks      = ledger.MaxAsks
-	MaxLegs      = ledger.MaxLegs
+	MaxLegs      = game.MaxLegs
 	JobsPerEntry = ledger.JobsPerEntry
 	SampleJobs   = ledger.SampleJobs
-	Referee      = ledger.Referee
+	Referee      = game.Referee
 )
 
 // The states and the questions that the scheduler tells apart. Package game describes them.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/testbed/crowd"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
@@ -282,9 +282,9 @@ func (d *Damage) survey(ctx context.Context, r *rehearsal, b *promise.Batch) err
 func owedReplays(job *pb.Job) int {
 	unheard := func(a *pb.Attempt) bool {
 		convicted := a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
-		return a.Owner != ledger.Referee && (a.Late || !convicted && (len(a.Root) == 0 || !bytes.Equal(a.Root, job.Result.GetRoot())) || convicted && a.Refuted != nil)
+		return a.Owner != game.Referee && (a.Late || !convicted && (len(a.Root) == 0 || !bytes.Equal(a.Root, job.Result.GetRoot())) || convicted && a.Refuted != nil)
 	}
-	finished := func(a *pb.Attempt) bool { return a.Owner == ledger.Referee && len(a.Root) > 0 }
+	finished := func(a *pb.Attempt) bool { return a.Owner == game.Referee && len(a.Root) > 0 }
 	if (job.Alarm || slices.ContainsFunc(job.Attempts, unheard)) && slices.ContainsFunc(job.Attempts, finished) {
 		return 1
 	}

@@ -166,7 +166,7 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 	switch accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED; {
 	case tlog.CheckRecord(proof, size, root, index, tlog.RecordHash(s.Encode())) != nil:
 		return errors.New("promise 1: its statement is not the one in the receipt log")
-	case ledger.IsEarlierLeg(job) && s.Kind == statement.LegAccepted:
+	case game.IsEarlierLeg(job) && s.Kind == statement.LegAccepted:
 	case job.Alarm != (s.Kind == statement.Alarm), (accepted && !job.Alarm) != (s.Kind == statement.Accepted):
 		return fmt.Errorf("promise 1: its receipt would say %s", s.Kind)
 	case s.Kind == statement.Accepted && (job.Result.Files == nil || job.LastState != nil) && !s.EndsInOutput():
@@ -219,7 +219,7 @@ func (au *Auditor) checkRecall(l *ledger.Ledger, store ledger.Reader, job *ledge
 	}
 	if run := ledger.ReadJob(store, ledger.RunOf(job)); run.Astray {
 		// Only the run's output can judge a leg that is astray, or the refuted one that has sent the next astray.
-		sentAstray := job.Recall == pb.Recall_RECALL_REFUTED && ledger.IsEarlierLeg(job) && ledger.ReadLegs(store, run)[job.Spec.Leg.Number].Astray
+		sentAstray := job.Recall == pb.Recall_RECALL_REFUTED && game.IsEarlierLeg(job) && ledger.ReadLegs(store, run)[job.Spec.Leg.Number].Astray
 		if err := checkAstray(store, run); err != nil || job.Astray || sentAstray {
 			return err
 		}
@@ -375,7 +375,7 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 			if err := au.checkRestsOn(store, job); err != nil { // a backlog may have ended without it
 				return err
 			}
-			if !ledger.IsEarlierLeg(job) {
+			if !game.IsEarlierLeg(job) {
 				if err := CheckLegs(store, job); err != nil {
 					return fmt.Errorf("%w, in %s", err, Describe(job))
 				}

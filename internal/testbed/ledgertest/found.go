@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -64,7 +65,7 @@ func (au *Auditor) showsUp(l *ledger.Ledger, job *ledgerpb.Job, a *ledgerpb.Atte
 	case a.Refuted == nil, a.Verdict != 0, job.Result.GetRoot() == nil, job.Unsure != "", au.leavers[a.Id] != 0, !referee.MayMiss(job.Spec, a.Refuted):
 	case a.FinishedBy != 0 && !au.Deed(a.FinishedBy).Honest():
 		return au.behind(job, a)[1].Worker
-	case l.Worker(a.Worker).Owner != ledger.Referee || program.KindOf(job.Spec) == program.Executable:
+	case l.Worker(a.Worker).Owner != game.Referee || program.KindOf(job.Spec) == program.Executable:
 		return a.Worker
 	}
 	return 0
@@ -114,7 +115,7 @@ func (au *Auditor) checkRestsOn(store ledger.Reader, job *ledgerpb.Job) error {
 		switch {
 		case found && a.VouchedAs != "":
 			tainted = a
-		case !found && (a.VouchedAs == "" || a.VouchedAs == ledger.Referee): // a later run, or a trusted one
+		case !found && (a.VouchedAs == "" || a.VouchedAs == game.Referee): // a later run, or a trusted one
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -18,7 +19,7 @@ func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 	agrees := func(a *ledgerpb.Attempt) bool { return bytes.Equal(a.Root, job.Result.Root) }
 	// A leg that went on from a false state is replayed from the true one, which gives another root. [checkAstray] judges its run's output.
 	replayed := func(a *ledgerpb.Attempt) bool {
-		return a.Owner == ledger.Referee && (agrees(a) || job.Astray && a.Id >= job.AstrayFrom && a.SameOutput)
+		return a.Owner == game.Referee && (agrees(a) || job.Astray && a.Id >= job.AstrayFrom && a.SameOutput)
 	}
 	if slices.ContainsFunc(job.Attempts, replayed) {
 		return nil
@@ -31,7 +32,7 @@ func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 			heir := a.Interchangeable && b.Interchangeable && l.Worker(b.Worker).Owner == l.Worker(a.Worker).Owner
 			return agrees(b) && heir || b.Worker == a.Worker && (agrees(b) || b.Refuted != nil && program.KindOf(job.Spec) == program.Executable)
 		})
-		if !spoke && a.Owner != ledger.Referee && l.Worker(a.Worker).Faults == 0 {
+		if !spoke && a.Owner != game.Referee && l.Worker(a.Worker).Faults == 0 {
 			return fmt.Errorf("promise 2: the worker of attempt %d was not heard", a.Id)
 		}
 	}
@@ -58,6 +59,6 @@ func OwedReplay(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Bounded && d.Lapsed }) ||
 		slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 			missed := a.Late || a.State == ledger.TimedOut || a.Root == nil && (a.Error != "" || a.EndedMs != 0 && a.EndedMs < job.Result.GetEndedMs())
-			return a.Owner != ledger.Referee && !atFault(job, a.Id) && (missed || a.Verdict != 0 || a.Refuted != nil && (a.Silent || program.KindOf(job.Spec) == program.StepFunction))
+			return a.Owner != game.Referee && !atFault(job, a.Id) && (missed || a.Verdict != 0 || a.Refuted != nil && (a.Silent || program.KindOf(job.Spec) == program.StepFunction))
 		})
 }

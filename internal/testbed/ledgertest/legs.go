@@ -36,7 +36,7 @@ func unweighed(task *pb.Task) *pb.Task {
 
 // storedOutput returns that of a job which has just been accepted, or nil if it is not kept.
 func storedOutput(store ledger.Reader, job *ledgerpb.Job) []byte {
-	if ledger.IsEarlierLeg(job) && ledger.ReadBlob(store, job.Result.Output.Sha256) != nil {
+	if game.IsEarlierLeg(job) && ledger.ReadBlob(store, job.Result.Output.Sha256) != nil {
 		return ledger.ReadJob(store, ledger.RunOf(job)).Spec.Leg.Start.Inline
 	}
 	return ledger.ReadOutput(store, job)
@@ -44,7 +44,7 @@ func storedOutput(store ledger.Reader, job *ledgerpb.Job) []byte {
 
 // isOutput reports whether some bytes are a job's output, whatever size that stands for.
 func isOutput(job *ledgerpb.Job, data []byte) bool {
-	if ledger.IsEarlierLeg(job) {
+	if game.IsEarlierLeg(job) {
 		return bytes.Equal(job.Result.Output.GetSha256(), content.Of(data).Sha256)
 	}
 	return content.Names(job.Result.Output, data)

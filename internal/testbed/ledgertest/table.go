@@ -151,7 +151,7 @@ func (t *Table) Bequeath(heir ledger.Held, sections int) {
 // Grant returns the command that gives a worker a job as it now stands. If the
 // job needs a draw for that, one is logged first, and is rigged for the worker's party.
 func (t *Table) Grant(job ledger.JobID, worker uint32) *ledgerpb.Command {
-	if open, w := t.Job(job), t.Worker(worker); open != nil && w != nil && t.MayWork(w) && (ledger.Recalled(open) || len(t.Checkable(open)) > 0) {
+	if open, w := t.Job(job), t.Worker(worker); open != nil && w != nil && t.MayWork(w) && (game.Recalled(open) || len(t.Checkable(open)) > 0) {
 		t.Draw(open, w.Party())
 	}
 	after := uint32(len(t.Job(job).GetAttempts()))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
@@ -108,7 +109,7 @@ func RunWithLeavers(seed uint64, story io.Writer) (Tally, error) {
 func (n *draft) freezeDisputes(frozen map[uint64]bool) {
 	for _, id := range n.Ledger().OpenJobs() {
 		for _, a := range n.Ledger().Job(id).Attempts {
-			if a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && a.Owner != ledger.Referee && !frozen[a.Id] {
+			if a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && a.Owner != game.Referee && !frozen[a.Id] {
 				frozen[a.Id] = true
 				n.tally["sides of disputes paused"]++
 				n.worker(a.Worker).pause(n.upTo(20 * time.Second))
@@ -174,7 +175,7 @@ func (n *draft) addNodes() {
 		node := n.addNode()
 		node.disk = nodeDisk{}.clone()
 		node.start()
-		n.Add(n.anyMachine(ledger.Referee))
+		n.Add(n.anyMachine(game.Referee))
 	}
 }
 

@@ -54,7 +54,7 @@ func (n *Night) checkTimeout(changes ledger.Changes) {
 func (n *Night) noteOwedReplays(changes ledger.Changes) {
 	for _, job := range changes.Jobs {
 		for _, a := range job.Attempts {
-			if _, seen := n.log.owedReplays[a.Id]; !seen && a.Owner == ledger.Referee {
+			if _, seen := n.log.owedReplays[a.Id]; !seen && a.Owner == game.Referee {
 				n.log.owedReplays[a.Id] = ledgertest.OwedReplay(job) && (len(game.Unheard(job)) > 0 || a.Finishes != 0)
 			}
 		}
@@ -122,7 +122,7 @@ func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	if job.StartFreed && job.Recall != pb.Recall_RECALL_UNSPECIFIED {
 		n.tally["legs recalled whose starts are freed"]++
 	}
-	if ledger.IsEarlierLeg(job) && job.Alarm {
+	if game.IsEarlierLeg(job) && job.Alarm {
 		n.tally["earlier legs with an alarm"]++
 	}
 	for _, d := range job.Disputes {
@@ -130,7 +130,7 @@ func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	}
 	for _, a := range job.Attempts {
 		n.tally[a.State.String()]++
-		if a.Owner == ledger.Referee && a.Finishes == 0 {
+		if a.Owner == game.Referee && a.Finishes == 0 {
 			n.tally["trusted replays"]++
 		}
 		if a.Refuted != nil {

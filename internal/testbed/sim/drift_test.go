@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	"github.com/twinstep/twinstep/internal/testbed/long"
@@ -28,7 +29,7 @@ func countDrifts(n *Night, batch string) (drifts, others int) {
 		var drifted, replayed bool
 		for _, a := range job.Attempts {
 			drifted = drifted || a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT
-			replayed = replayed || a.Owner == ledger.Referee && a.State == ledger.Committed
+			replayed = replayed || a.Owner == game.Referee && a.State == ledger.Committed
 		}
 		if drifted {
 			drifts++
@@ -44,7 +45,7 @@ func TestASmallNightWithDriftHasFewReplays(t *testing.T) {
 	t.Parallel()
 	const jobs = 3000
 	n := New(*seed)
-	n.Add(Machine{Owner: ledger.Referee, Slots: 1, Speed: meanSpeed})
+	n.Add(Machine{Owner: game.Referee, Slots: 1, Speed: meanSpeed})
 	drifting(n, n.AddMany(16, Machine{Slots: 1, Speed: meanSpeed}))
 	n.Submit(Batch{Name: "night", Jobs: jobs, Run: time.Minute})
 	finish(t, n, 24*time.Hour)

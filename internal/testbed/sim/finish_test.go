@@ -74,7 +74,7 @@ func TestARunThatNoTrustedWorkerCouldFinishIsLeftToItsWorker(t *testing.T) {
 
 func TestAFinishThatNeverEndsIsGivenUpForAReplay(t *testing.T) {
 	n := New(1)
-	n.Add(Machine{Owner: ledger.Referee, Behaviour: &gang.Behaviour{
+	n.Add(Machine{Owner: game.Referee, Behaviour: &gang.Behaviour{
 		Granted: func(r *gang.Run) {
 			if r.Task.Finish != nil {
 				r.Takes = Forever

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -110,7 +111,7 @@ func TestWhatHearingCosts(t *testing.T) {
 					lapses++
 				}
 				for _, a := range job.Attempts {
-					if a.Owner == ledger.Referee && a.Root != nil {
+					if a.Owner == game.Referee && a.Root != nil {
 						replays++
 					}
 					gone = gone || a.Root == nil && (a.State == ledger.TimedOut || a.Error != "")

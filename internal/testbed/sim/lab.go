@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -26,7 +26,7 @@ const (
 // slots and speeds 1 to 4. A few large owners hold half of the machines, and each of
 // the others has an owner of its own.
 func (n *Night) AddLabFleet(slots int) (honest []*Worker) {
-	n.Add(Machine{Owner: ledger.Referee, Slots: cmp.Or(n.TrustedSlots, 24), Speed: meanSpeed})
+	n.Add(Machine{Owner: game.Referee, Slots: cmp.Or(n.TrustedSlots, 24), Speed: meanSpeed})
 	for slots > 0 {
 		m := n.LabMachine(slots)
 		if n.Rand.IntN(2) == 0 {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -35,7 +35,7 @@ func runsOfDays(n *Night) {
 	const leavePerHour, run, steps = 0.01, 5 * 24 * time.Hour, 80 * 255
 	slots, share := LabSlots / *shrink, 1/float64(*shrink)
 	n.Connect(Network{NodeMbit: 10_000 * share, LabMbit: 1000 * share})
-	n.Add(Machine{Owner: ledger.Referee, Slots: int(math.Ceil(29 * share)), Speed: meanSpeed})
+	n.Add(Machine{Owner: game.Referee, Slots: int(math.Ceil(29 * share)), Speed: meanSpeed})
 	for i := range slots - slots/50 {
 		m := n.LabMachine(1)
 		if m.Owner = fmt.Sprint("owner", i/20); i%2 == 0 {
@@ -100,7 +100,7 @@ var legBugs = []plantedBug{
 	{"pass an alarm to no later leg", "game/legs.go", "IsEarlierLeg(leg.Job) && !leg.Job.Alarm;", "IsEarlierLeg(leg.Job) && leg.Job == t.Job;"},
 	{"take the pay of those who went on from a wrong leg", "game/legs.go", "leg.Job.Alarm = true", "leg.overturn()\nleg.Job.Alarm = true"},
 	{"go on after a wrong leg", "game/settle.go", "case job.Alarm && job.Spec.Leg != nil:", "case false:"},
-	{"work a doubt off with every leg", "ledger/vouchers.go", "!IsEarlierLeg(job) {", "true {"},
+	{"work a doubt off with every leg", "ledger/vouchers.go", "!game.IsEarlierLeg(job) {", "true {"},
 	{"run a leg whose start is freed", "game/wants.go", "if g.Job.StartFreed && remedy.Kind != Block {", "if false {"},
 	{"keep every start that was once spaced", "game/legs.go", "next.thinStarts()", ""},
 	{"compute a start that nobody waits for", "game/starts.go", "before.Job.OutputWanted != wanted {", "wanted && !before.Job.OutputWanted {"},

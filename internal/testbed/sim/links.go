@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
@@ -181,7 +182,7 @@ func (w *Worker) inThisLife(tell func()) func() {
 func (n *Night) download(changes ledger.Changes) {
 	for _, job := range changes.Jobs {
 		id := ledger.JobID{Batch: job.Batch, Index: job.Index}
-		if n.network.downloaded == nil || job.Result.GetRoot() == nil || ledger.IsEarlierLeg(job) || n.network.downloaded[id] {
+		if n.network.downloaded == nil || job.Result.GetRoot() == nil || game.IsEarlierLeg(job) || n.network.downloaded[id] {
 			continue
 		}
 		n.network.downloaded[id] = true

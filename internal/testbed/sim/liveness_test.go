@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
@@ -32,7 +33,7 @@ func mishapsOf(n *Night) (m mishaps) {
 				if a.Late {
 					m.late++
 				}
-				if a.Owner == ledger.Referee {
+				if a.Owner == game.Referee {
 					m.replayed++
 				}
 			}
@@ -233,7 +234,7 @@ func TestAnIdleSiteStaysUntilItHasMadeItsCheck(t *testing.T) {
 func TestWorkersWithATimeLimitTryARunThatIsThoughtTooLong(t *testing.T) {
 	play := func(run time.Duration) *Night {
 		n := New(*seed)
-		n.Add(Machine{Owner: ledger.Referee, Speed: 0.1})
+		n.Add(Machine{Owner: game.Referee, Speed: 0.1})
 		for i := range 6 {
 			n.AddLimited(Machine{Owner: fmt.Sprint("site", i%2)}, Limits{Time: time.Hour})
 		}

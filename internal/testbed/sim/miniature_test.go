@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -107,7 +107,7 @@ func (m miniature) play(t *testing.T) (r Report, took []float64) {
 	n := New(m.Seed)
 	n.weather.loss, n.weather.latency = m.Loss, time.Millisecond
 	n.Connect(m.Network)
-	nodes := n.Add(Machine{Owner: ledger.Referee, Slots: realNodes, Speed: m.NodeSpeed * meanSpeed})
+	nodes := n.Add(Machine{Owner: game.Referee, Slots: realNodes, Speed: m.NodeSpeed * meanSpeed})
 	n.Do(&ledgerpb.TakeAction{Worker: nodes.Record().Id, Action: pb.Action_ACTION_DRAIN})
 	for _, machine := range m.Machines {
 		if n.Declare(machine.Owner, machine.Declared); machine.Joins > 0 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 )
@@ -49,7 +50,7 @@ func labsNight(n *Night, replaced bool) {
 	const leavePerHour = 0.05
 	slots, share := LabSlots / *shrink, 1/float64(*shrink)
 	n.Connect(Network{NodeMbit: 10_000 * share, LabMbit: 1000 * share})
-	n.Add(Machine{Owner: ledger.Referee, Slots: int(math.Ceil(29 * share)), Speed: meanSpeed})
+	n.Add(Machine{Owner: game.Referee, Slots: int(math.Ceil(29 * share)), Speed: meanSpeed})
 	for i := range slots - slots/50 {
 		m := n.LabMachine(1)
 		m.Player = ledgertest.Player{Kind: ledgertest.Drift, Step: 1, Seed: uint64(i), Spares: 1 - 0.0025}
@@ -82,7 +83,7 @@ func largeNight(n *Night, attacked bool) {
 	// The bucket is given no more than the three nodes have together.
 	n.Connect(Network{NodeMbit: 10_000 * share, LabMbit: 10_000 * share, Bucket: true, BucketMbit: 30_000 * share})
 	// Trusted slots are rented when needed, up to 6% of the fleet. The target limits their work.
-	n.Add(Machine{Owner: ledger.Referee, Slots: slots * 6 / 100, Speed: meanSpeed})
+	n.Add(Machine{Owner: game.Referee, Slots: slots * 6 / 100, Speed: meanSpeed})
 	hostile := slots / 50
 	if attacked {
 		hostile = slots / 10

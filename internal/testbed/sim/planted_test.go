@@ -19,7 +19,7 @@ type plantedBug struct{ name, file, right, wrong string }
 var plantedBugs = []plantedBug{
 	{
 		"accept the dispute's winner", "game/accept.go",
-		"if g.ChecksLacking(vouchers) > 0 ||", "if len(vouchers) == 0 || g.ChecksLacking(vouchers) > 0 && len(g.Job.Disputes) == 0 ||",
+		"if g.checksLacking(vouchers) > 0 ||", "if len(vouchers) == 0 || g.checksLacking(vouchers) > 0 && len(g.Job.Disputes) == 0 ||",
 	},
 	{
 		"accept over an unrefuted attempt", "game/accept.go",
@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 var subtleBugs = []plantedBug{
 	{
 		"accept while a run is under way", "game/accept.go",
-		" || !AllHeard(g.Job, vouchers) {", " {",
+		" || !allHeard(g.Job, vouchers) {", " {",
 	},
 	{
 		"take silence for a refutation", "game/accept.go",
@@ -98,7 +98,7 @@ var subtleBugs = []plantedBug{
 	},
 	{
 		"call no witness when a dispute is evaded", "game/absence.go",
-		"(Unresponsive(a) || haveMet(job, a, witness))", "Unresponsive(a)",
+		"(unresponsive(a) || haveMet(job, a, witness))", "unresponsive(a)",
 	},
 	{
 		"give both-wrong over an honest worker's head", "game/dispute.go",
@@ -106,7 +106,7 @@ var subtleBugs = []plantedBug{
 	},
 	{
 		"raise an alarm on the word of the new run", "game/recheck.go",
-		"switch recheckers := t.recheckers(); {", "switch recheckers := t.recheckers(); {\ncase Challenged(job):\nt.condemn(\"\")",
+		"switch recheckers := t.recheckers(); {", "switch recheckers := t.recheckers(); {\ncase challenged(job):\nt.condemn(\"\")",
 	},
 	{
 		"accept two parties of which neither was drawn", "game/accept.go",
@@ -157,7 +157,7 @@ var closingBugs = []plantedBug{
 	},
 	{
 		"give a closed attempt the opener's root, whatever its finish came to", "game/finish.go",
-		"if !CommitmentOf(c).Continues(closed) {", "if c = (&ledgerpb.Commit{Root: closed.ContinuedBy[0]}); false {",
+		"if !CommitmentOf(c).continues(closed) {", "if c = (&ledgerpb.Commit{Root: closed.ContinuedBy[0]}); false {",
 	},
 	{
 		"blame a worker for the steps after its prefix", "game/steps.go",
@@ -177,7 +177,7 @@ var closingBugs = []plantedBug{
 	},
 	{
 		"let any root overrule a prefix", "game/wrong.go",
-		"(Committed(a) || Replayed(job)) && Refutable", "Refutable",
+		"(Committed(a) || Replayed(job)) && refutable", "refutable",
 	},
 	{
 		"let a cancel spare a false prefix", "game/heard.go",

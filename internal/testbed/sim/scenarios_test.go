@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -231,7 +232,7 @@ var scenarios = []scenario{
 		}})
 	}},
 	{"misjudged-runs", false, func(t *testing.T, n *Night) { // the referee's samples take a thousandth of the time of a real run
-		n.Add(Machine{Owner: ledger.Referee, Slots: 3, Speed: 1000})
+		n.Add(Machine{Owner: game.Referee, Slots: 3, Speed: 1000})
 		for i := range 40 {
 			n.Add(Machine{Owner: fmt.Sprint("lab", i%10)})
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/long"
@@ -13,7 +14,7 @@ import (
 // smallBatch submits so many of the lab's jobs to an idle fleet of machines with 8 slots, and returns the time of a bare run.
 func smallBatch(n *Night, jobs, machines int, link Link) time.Duration {
 	n.Connect(Network{NodeMbit: 10_000, LabMbit: 1000})
-	n.Add(Machine{Owner: ledger.Referee, Slots: 29, Speed: meanSpeed})
+	n.Add(Machine{Owner: game.Referee, Slots: 29, Speed: meanSpeed})
 	for i := range machines {
 		n.Add(Machine{Owner: fmt.Sprint("owner", i%20), Slots: 8, Speed: meanSpeed}).Link = link
 	}

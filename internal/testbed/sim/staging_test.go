@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/long"
@@ -26,7 +27,7 @@ func wantNoTimeout(t *testing.T, n *Night, batch uint32) {
 		}
 	}
 	for i := range ledger.ReadBatchByID(n.Store, batch).Jobs {
-		if job := ledger.ReadJob(n.Store, ledger.JobID{Batch: batch, Index: i}); len(job.Attempts) != 2 || job.Attempts[1].Party == ledger.Referee {
+		if job := ledger.ReadJob(n.Store, ledger.JobID{Batch: batch, Index: i}); len(job.Attempts) != 2 || job.Attempts[1].Party == game.Referee {
 			t.Fatalf("job %d had %d runs, or a replay", i, len(job.Attempts))
 		}
 	}

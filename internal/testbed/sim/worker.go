@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -68,9 +69,9 @@ type workerDisk struct {
 }
 
 // Add starts a worker. If there is a leader, it is enrolled at once. One that belongs
-// to [ledger.Referee] is the newest node's own.
+// to [game.Referee] is the newest node's own.
 func (n *Night) Add(m Machine) *Worker {
-	if m.Owner == ledger.Referee {
+	if m.Owner == game.Referee {
 		return n.AddLimited(m, Limits{})
 	}
 	return n.AddLimited(m, Limits{MemoryBytes: n.Memory.PerSlot * uint64(max(m.Slots, m.Claims, 1))})
@@ -93,7 +94,7 @@ func (n *Night) AddLimited(m Machine, limits Limits) *Worker {
 	w := &Worker{process: n.newProcess(fmt.Sprint(m.Owner, "-", id)), Machine: m, limits: limits}
 	n.named[w.name] = w
 	n.tell("%s has %d slots of speed %.2f, and is %+v", w.name, m.Slots, m.Speed, m.Player)
-	if m.Owner == ledger.Referee {
+	if m.Owner == game.Referee {
 		w.home = n.nodes[len(n.nodes)-1]
 		w.home.replays = w
 	} else {
@@ -117,7 +118,7 @@ func (n *Night) AddMany(count int, m Machine) (workers []*Worker) {
 
 // AddTrusted adds the coordinator's own cores, for replays and for checks.
 func (n *Night) AddTrusted(cores int) *Worker {
-	return n.Add(Machine{Owner: ledger.Referee, Slots: cores})
+	return n.Add(Machine{Owner: game.Referee, Slots: cores})
 }
 
 // Trust is `workers trust`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/fit"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -77,7 +78,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 		return next
 	}
 	e.test = nil
-	if w.Owner == ledger.Referee || !l.MayWork(w) {
+	if w.Owner == game.Referee || !l.MayWork(w) {
 		return next
 	}
 	// In a fixed order, a worker that fails two or three tests of the stock might

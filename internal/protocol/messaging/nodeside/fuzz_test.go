@@ -145,7 +145,7 @@ func FuzzReports(f *testing.F) {
 			}
 			name := fmt.Sprint("w", turn)
 			if need := table.Needs(job); need.Replay {
-				table.Do(table.Grant(id, table.Seat(ledger.Referee, name, honest)))
+				table.Do(table.Grant(id, table.Seat(game.Referee, name, honest)))
 			} else if need.Runs > 0 {
 				table.Do(table.Grant(id, table.Seat(name, name, honest)))
 			}

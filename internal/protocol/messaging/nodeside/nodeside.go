@@ -170,7 +170,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			continue
 		}
 		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {
-			news.answers = append(news.answers, Answer{Answer: a, Task: h.Task(), Ask: h.Ask(), Held: time.Duration(h.HeldMs()) * time.Millisecond, Kept: d.needNotSend(h)})
+			news.answers = append(news.answers, Answer{Answer: a, Task: h.Task(), Ask: h.Ask(), Held: time.Duration(game.HeldMs(h.Job, h.Attempt)) * time.Millisecond, Kept: d.needNotSend(h)})
 		}
 	}
 	for _, f := range r.Failures {

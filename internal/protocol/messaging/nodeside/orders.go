@@ -42,7 +42,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	if d.test != nil {
 		orders.Probes = []*pb.Probe{d.test.Probe}
 	}
-	if len(orders.Run) == 0 && orders.Notice == "" && w.Owner != ledger.Referee {
+	if len(orders.Run) == 0 && orders.Notice == "" && w.Owner != game.Referee {
 		orders.Notice, orders.Idle = whyNoWork(l, w, demand, tests, d.capacity)
 		if slices.ContainsFunc(orders.Stagings, func(s *pb.Staging) bool { return !d.hasStaged(s.Id) }) && orders.Notice == "" {
 			orders.Idle = "it is staging: it fetches a batch's shared inputs in its turn, before it is given the jobs"
