@@ -2,6 +2,7 @@
 
 Unlike `--misbehave slow`, a quota slows all that a machine does, also the steps that it takes again for an answer, and a cheat can have one too.
 """
+import errno
 import os
 import time
 from collections.abc import Iterator
@@ -37,11 +38,15 @@ class Throttle:
 
 
 def remove(folder: Path) -> None:
-    """A jail outlasts its worker by a moment."""
-    deadline = time.monotonic() + 10
-    while (folder / "cgroup.procs").read_text() and time.monotonic() < deadline:
+    """A jail outlasts its worker by a moment, and a group stays busy for a while after its last process has left its list."""
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            return folder.rmdir()
+        except OSError as error:
+            if error.errno != errno.EBUSY or time.monotonic() > deadline:
+                raise
         time.sleep(0.05)
-    folder.rmdir()
 
 
 @contextmanager
