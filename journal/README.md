@@ -205,6 +205,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The scheduler keeps totals and alarms](alarms.md) | 100,000 machines take 0.34 to 0.38 of a core, in place of 2.3 to 3. |
 | [The draws of one command share one line](one-line-for-many-draws.md) | A draw among 1,000 parties takes 0.7 µs in place of 73, with the same odds. |
 | [The leader's time for a job was not halved](leaders-time.md) | It is 3% to 20% above that of 7d183a9. No one cost is large. |
+| [A slow leader does more in each plan](slow-leader.md) | With a log that takes up to 2 s, a simulated night falls from 2.73 times its ideal to 2.07. |
 | [Readers share one view of the ledger](leaders-lock.md) | 30,000 workers keep 86% of the rate, against 76%. |
 | [Limit malloc's arenas](history.md) | 849 MB after 800,000 jobs, against 1,189. |
 | [Keep one constant of the built-in model in a register](model-alignment.md) | The linker had moved its speed by 7%. |

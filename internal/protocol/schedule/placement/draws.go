@@ -54,7 +54,8 @@ func (s *Scheduler) requestDraws(k *kin) {
 	c.checks = s.newDraws(r, func(c *contender) bool { return !c.busy })
 	c.starts = s.newDraws(r, func(c *contender) bool { return !c.busy && s.mayGoFirst(q, r, c.Party) })
 	c.short = s.newShortfall(r, c.checks)
-	most := int(max(1, drawsPerSlot*float64(s.Slots)*max(1, float64(estimate.Lead)/float64(max(q.Run, 1)))))
+	workPerSlot := max(drawsPerSlot*float64(max(q.Run, estimate.Lead)), float64(s.slack()))
+	most := int(max(1, float64(s.Slots)*workPerSlot/float64(max(q.Run, 1))))
 	if s.spreads(q) { // each check then takes several slots
 		most = max(1, most/piecesPerRun)
 	}

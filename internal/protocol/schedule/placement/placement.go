@@ -16,6 +16,7 @@ type Scheduler struct {
 
 	lived     time.Duration // since this leader took over, with its own pauses
 	step      time.Duration // by which this plan has advanced its clock
+	overdue   time.Duration // by which plans have lately been over MaxTick apart
 	unhurried time.Duration // a delay that matters to no batch
 	held      int           // attempts that workers held, at the last sweep
 	virtual   time.Duration // the clock of fair queueing

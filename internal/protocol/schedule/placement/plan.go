@@ -14,6 +14,7 @@ import (
 func (s *Scheduler) Plan(elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
 	s.step = min(elapsed, MaxTick)
 	s.Now, s.lived, s.Plans, s.Commands = s.Now+s.step, s.lived+elapsed, s.Plans+1, nil
+	s.overdue += estimate.Scale(min(elapsed-s.step, estimate.Lead)-s.overdue, overdueStep)
 	s.lineUp(wallMs)
 	front := s.Line.Front
 	s.AskQuestions()
@@ -22,7 +23,7 @@ func (s *Scheduler) Plan(elapsed time.Duration, wallMs int64) []*ledgerpb.Comman
 	}
 	s.Looks, s.StaleJobs = s.Looks+len(s.StaleJobs)+len(front), nil
 	s.Young = slices.ContainsFunc(front, func(q *estimate.Queue) bool { return s.IsYoung(q) && q.HasWork() })
-	s.Ahead = s.WorkAhead(front)
+	s.Ahead = min(s.WorkAhead(front)+s.slack(), estimate.Lead)
 
 	s.unhurried = s.longestDelay() * time.Duration(min(len(front), 1))
 	for _, q := range front {
@@ -59,6 +60,9 @@ func (s *Scheduler) Plan(elapsed time.Duration, wallMs int64) []*ledgerpb.Comman
 	s.Tick()
 	return s.Commands
 }
+
+// slack returns the further work that a slot needs in hand, because this leader's plans come late. See journal/slow-leader.md.
+func (s *Scheduler) slack() time.Duration { return min(plansPerCheck*s.overdue, estimate.Lead) }
 
 // Hear takes in what a node has heard from its workers.
 func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {

@@ -14,6 +14,10 @@ const (
 	// While someone is waiting for the log, this many commits fit in one of their runs. A job
 	// needs six in a row. Otherwise they are MaxTick apart.
 	commitsPerRun = 6
+	// From the end of one run to the start of its check, the log takes about as long as this many plans.
+	plansPerCheck = 4
+	// Each plan moves the estimate of how late plans come by this share of the difference.
+	overdueStep = 0.25
 	// With this many disputes open in a batch, someone is waiting for the log.
 	backlogOfDisputes = 64
 	// A batch with a deadline has its age logged this many times, and at least this often.
