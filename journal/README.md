@@ -4,7 +4,7 @@ Each file is one design decision: the problem and how we knew of it, the options
 one won. What failed stays in. The tables below give each decision with the figure that decided it. "By argument" means that only the winner was built.
 
 If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.md), [delivery from the root](delivery.md) and [the vote gate](vote-gate.md).
-[bugs/](bugs/) has one file for each bug since 7d183a9: who found it, its cause, its fix, its test, its cost, and the attempt to break the fix.
+[bugs/](bugs/README.md) has the ten commonest causes, an index, and one file for each bug since 7d183a9: who found it, its cause, its fix, its test, its cost, and the attempt to break the fix.
 [Replaced decisions](#replaced-decisions) and [logs of runs and reviews](#runs-and-reviews) are listed at the end.
 
 ## The game
