@@ -17,7 +17,7 @@ for platform; do
 	export GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=0
 	go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/$name/" ./cmd/twinstep
 	deploy/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES"
-	cp LICENSE CHANGELOG.md "$stage/$name"
+	cp -R LICENSE README.md CHANGELOG.md SECURITY.md docs "$stage/$name"
 	[[ $platform != linux/* ]] || cp -R deploy/{join.sh,nginx,systemd,prometheus,slurm,kubernetes,Containerfile} "$stage/$name"
 	tar -czf "$out/$name.tar.gz" -C "$stage" "$name"
 	echo "$out/$name.tar.gz"

@@ -80,6 +80,12 @@ worker at fault, with evidence that anyone can check.`,
 	heading("To run a cluster:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), workersCommand(a),
 		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a), salvageCommand(a), releaseCommand(a))
+	root.AddCommand(&cobra.Command{
+		Use: "version", Short: "Print this program's version", Args: cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintln(command.OutOrStdout(), "twinstep", root.Version)
+		},
+	})
 	root.AddCommand(drills.Drill(a), childCommand(), keeperCommand(), bridge.Command(a)) // these are hidden
 	return root
 }

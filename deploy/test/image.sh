@@ -12,6 +12,7 @@ export BUILDAH_ISOLATION=chroot
 "$repository/deploy/release.sh" dist "linux/$(go env GOARCH)" >/dev/null
 tar -xzf dist/*.tar.gz --strip-components 1
 grep -q hashicorp/raft THIRD-PARTY-NOTICES || fail "the release lacks its notices"
+[ -f docs/getting-started.md ] || fail "the release lacks its manual"
 mkdir context
 cp /etc/ssl/certs/ca-certificates.crt LICENSE THIRD-PARTY-NOTICES twinstep context
 buildah build --quiet --file Containerfile --tag twinstep context >/dev/null
