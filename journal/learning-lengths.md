@@ -31,6 +31,7 @@ Each is the mean of 60 to 100 simulated seeds, whose error is about 0.015.
 | Put the last draws off until a party is about to be idle, longest first (b2707bef) | 1.80 to 1.79 | 1.53 to 1.50 | 2.02 to 2.00 |
 | Rank the parties afresh for each length of job | 1.82 to 1.83 | 1.50 to 1.50 | |
 | Keep a long check from a slow machine while its party has shorter ones | 1.85 to 1.84 | 1.49 to 1.48 | 1.86 to 1.86 |
+| A party first makes the runs of jobs that have no root yet, and any job that is behind goes before a new one | 1.97 to 1.97 | | 1.89 to 1.88 |
 | Fit a line through declared and true lengths, 40 seeds (b802afb0, removed in 340d4368) | 1.84 to 1.83 | 1.46 to 1.50 | 1.84 to 1.87 |
 
 A draw falls on half of the weight. So to serve one idle machine takes about as many draws as there are waiting jobs, and putting them off changes only their order.
