@@ -104,6 +104,9 @@ type Instance interface {
 	// keep is set, the job's store will hold every chunk that they name.
 	Save(keep bool) ([]byte, error)
 
+	// SavedBytes returns about how many bytes it takes to keep the state, without the job's files.
+	SavedBytes() uint64
+
 	// Restore sets the state to the bytes that it reads. They may be anything at
 	// all, and so may their chunks, so it must return an error or else leave a
 	// state that Step survives. Which chunks it gets, and which the steps after it
@@ -178,6 +181,9 @@ func (d Declared) Fingerprint() uint64 { return fingerprint.Of(d) }
 
 // Save returns the array itself.
 func (d Declared) Save(bool) ([]byte, error) { return d, nil }
+
+// SavedBytes returns its size.
+func (d Declared) SavedBytes() uint64 { return uint64(len(d)) }
 
 // Restore fills the array.
 func (d Declared) Restore(from io.Reader) error {

@@ -2,6 +2,7 @@ package referee
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,10 +19,12 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// largeBookJob returns a job of the logbook that may use 176 MiB.
+const largeBookBytes = 176 << 20
+
+// largeBookJob returns a job of the logbook that may use so much memory.
 func largeBookJob() trace.Job {
 	job := bookJob(nil)
-	job.Task.Spec.Bundle = &pb.Bundle{MemoryBytes: 176 << 20, DiskBytes: 16 << 20, StepMs: time.Hour.Milliseconds()}
+	job.Task.Spec.Bundle = &pb.Bundle{MemoryBytes: largeBookBytes, DiskBytes: 16 << 20, StepMs: time.Hour.Milliseconds()}
 	return job
 }
 
@@ -30,6 +33,7 @@ type slowBook struct {
 	logbook.Program
 	run     time.Duration // of a whole job
 	failsAt uint64        // or 0
+	bytes   uint64        // of its state, or 0 if that fills its memory
 	kept    int           // counts the states whose chunks were kept
 }
 
@@ -54,6 +58,8 @@ func (m slowInstance) Step() error {
 
 func (m slowInstance) StepWith([]byte) (bool, error) { return true, m.Step() }
 
+func (m slowInstance) SavedBytes() uint64 { return cmp.Or(m.book.bytes, largeBookBytes) }
+
 func (m slowInstance) Save(keep bool) ([]byte, error) {
 	if keep {
 		m.book.kept++
@@ -72,6 +78,19 @@ func TestAnExecutableKeepsCheckpointsByTheClockAndItsRootIsTheSame(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAStateFarBelowItsLimitIsOpenedFromANearbyCheckpoint(t *testing.T) {
+	const run = 20 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		job := largeBookJob()
+		s := commit(trace.Honest(&slowBook{run: run, bytes: 1 << 20}), job)
+		began := time.Now()
+		s.answer(question(step, trace.Span{First: bookSteps, Last: bookSteps}))
+		if took := time.Since(began); took > run/2 {
+			t.Errorf("the answer about the last step of a run of %v takes %v", run, took)
+		}
+	})
 }
 
 func TestNoAnswerReplaysForLongerThanTheLeaderAllows(t *testing.T) {

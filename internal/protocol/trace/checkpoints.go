@@ -27,13 +27,13 @@ const (
 	checkpointBudgetBytes = 256 << 20
 	minParts, maxParts    = 8, 32
 
-	// An executable writes checkpoints at no more than this rate. Each is taken to be as large as the job's memory
-	// limit.
+	// An executable writes checkpoints at no more than this rate.
 	checkpointBytesPerSecond = 512 << 10
 	// Beyond this gap, that rate would let a restart lose too much. So the gap grows only with the square root of the size, which keeps the time
 	// that is spent on checkpoints in proportion to the time that restarts lose.
 	largeGap = 10 * time.Minute
-	// A run may write this far ahead of that rate. That is 30 MiB, which is too little to be worth saving.
+	// A run writes at twice that rate until it is this far ahead. That is 30 MiB, which is too little to be worth saving.
+	// A job with a lower limit than that begins so far ahead.
 	headStart = time.Minute
 	// Without this limit, a machine that is switched off each night could never finish a run of many days.
 	longestPart = time.Hour
@@ -47,20 +47,22 @@ func (g Layout) checkpointParts() uint64 {
 	return min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minParts), maxParts)
 }
 
-// checkpointGap returns the time that pays for one of an executable's checkpoints.
-func (g Layout) checkpointGap() time.Duration {
-	seconds := float64(max(g.memoryBytes/checkpointBytesPerSecond, 1))
-	return min(time.Duration(min(seconds, math.Sqrt(seconds*largeGap.Seconds())))*time.Second, longestPart)
+// checkpointGap returns the time that pays for a checkpoint of this size.
+func checkpointGap(bytes uint64) time.Duration {
+	seconds := max(float64(bytes)/checkpointBytesPerSecond, 1)
+	return min(time.Duration(min(seconds, math.Sqrt(seconds*largeGap.Seconds()))*float64(time.Second)), longestPart)
 }
 
-// firstCheckpoint returns when a run has paid for its first, given a share from 0 to 1. A machine's slots often begin together, and would
-// then all write at once. So a large one comes up to half a gap earlier or later, and all that follow it keep that distance.
-func (g Layout) firstCheckpoint(share float64) time.Duration {
-	gap := g.checkpointGap()
-	if gap <= largeGap {
-		return gap - headStart
+// earnedBy returns the time that a run of this age has to spend on checkpoints with this gap, given a share from 0 to 1. A machine's slots often
+// begin together, and would then all write at once. So a large one comes up to half a gap earlier or later, and all that follow it keep that distance.
+func (g Layout) earnedBy(age, gap time.Duration, share float64) time.Duration {
+	switch {
+	case gap > largeGap:
+		return age + time.Duration((0.5-share)*float64(gap))
+	case checkpointGap(g.memoryBytes) <= headStart:
+		return age + headStart
 	}
-	return time.Duration((0.5 + share) * float64(gap))
+	return age + min(age, headStart)
 }
 
 // shareOf spreads jobs evenly from 0 to 1.
@@ -77,40 +79,69 @@ func (g Layout) slowestRun() time.Duration {
 	return time.Duration(min(float64(g.bound)*float64(max(g.stepLimitMs, 0))*float64(time.Millisecond), float64(Forever)))
 }
 
-// CheckpointsWithin returns how many an executable may hold after a run of this length.
+// CheckpointsWithin returns how many an executable that fills its memory may hold after a run of this length. A smaller one may hold more.
 func CheckpointsWithin(spec *pb.Spec, run time.Duration) int {
 	g, _ := LayoutOf(spec)
 	return g.checkpointsWithin(run)
 }
 
 func (g Layout) checkpointsWithin(run time.Duration) int {
-	gap := g.checkpointGap()
-	return int(min((min(run, g.slowestRun())+gap-g.firstCheckpoint(0))/gap, MaxCheckpoints))
+	gap := checkpointGap(g.memoryBytes)
+	return int(min(g.earnedBy(min(run, g.slowestRun()), gap, 0)/gap, MaxCheckpoints))
 }
 
-// A pace decides which of an executable's states become checkpoints.
-type pace struct {
-	Layout
-	file      *chunkFile
-	most      int       // that the file may hold
-	paidUntil time.Time // for the checkpoints so far
-	// The state at which this part began, and the time.
+// A Pace decides which of an executable's stretches end in a checkpoint.
+type Pace struct {
+	layout Layout
+	share  float64
+	spent  time.Duration // on the checkpoints so far
+	// The state at which this part began, and the run's age.
 	from  uint64
-	since time.Time
+	since time.Duration
+}
+
+// NewPace is for a run that begins in a state.
+func NewPace(spec *pb.Spec, from uint64) *Pace {
+	g, _ := LayoutOf(spec)
+	return &Pace{layout: g, share: shareOf(spec), from: from}
+}
+
+// Keeps reports whether a state that the run has reached at this age is to be a checkpoint, and if so pays for it.
+func (p *Pace) Keeps(state uint64, age time.Duration, bytes func() uint64) bool {
+	if state-p.from < p.from/minParts && age-p.since < longestPart {
+		return false
+	}
+	gap := checkpointGap(bytes())
+	if p.layout.earnedBy(age, gap, p.share) < p.spent+gap {
+		return false
+	}
+	p.spent, p.from, p.since = p.spent+gap, state, age
+	return true
+}
+
+// A checkpointer keeps a run's checkpoints on its trace file.
+type checkpointer struct {
+	*Pace
+	file  *chunkFile
+	most  int // that the file may hold
+	began time.Time
+	// What the last one added of the job's files. The next is taken to add as much.
+	fileBytes uint64
 }
 
 // begin reports whether the machine's state is to be a checkpoint, and if so makes room for it.
-func (p *pace) begin(m *Machine) (bool, error) {
-	paid := time.Since(p.paidUntil) >= p.checkpointGap()
-	long := m.at-p.from >= p.from/minParts || time.Since(p.since) >= longestPart
-	if !paid || !long || !p.hasRoomForFiles(p.file) || p.most == 0 {
+func (c *checkpointer) begin(m *Machine) (bool, error) {
+	bytes := func() uint64 { return m.instance.SavedBytes() + c.fileBytes }
+	if c.most == 0 || !c.layout.hasRoomForFiles(c.file) || !c.Keeps(m.at, time.Since(c.began), bytes) {
 		return false, nil
 	}
-	p.paidUntil, p.from, p.since = p.paidUntil.Add(p.checkpointGap()), m.at, time.Now()
+	before := c.file.chunkBytes
 	if _, err := m.files.Save(true); err != nil {
 		return false, err
 	}
-	return true, p.file.beginCheckpoint(p.most)
+	err := c.file.beginCheckpoint(c.most)
+	c.fileBytes = uint64(c.file.chunkBytes - before)
+	return true, err
 }
 
 // hasRoomForFiles reports whether a checkpoint or a snapshot may be made. Each keeps what the job's files then held, for

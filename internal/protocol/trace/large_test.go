@@ -33,8 +33,8 @@ func TestALargeLimitOnMemoryGivesShortStretches(t *testing.T) {
 
 func TestCheckpointsAreSpacedByTheirSize(t *testing.T) {
 	for mib, want := range map[uint64]time.Duration{176: 6, 300: 10, 1200: 20, 6112: 45, 30_000: 60} {
-		if g, _ := LayoutOf(specWithMemory(mib)); g.checkpointGap().Round(time.Minute) != want*time.Minute {
-			t.Errorf("with %d MiB the gap is %v", mib, g.checkpointGap())
+		if gap := checkpointGap(mib << 20); gap.Round(time.Minute) != want*time.Minute {
+			t.Errorf("with %d MiB the gap is %v", mib, gap)
 		}
 	}
 }
@@ -43,14 +43,17 @@ func TestCheckpointsAreSpacedByTheirSize(t *testing.T) {
 func TestJobsThatBeginTogetherWriteTheirCheckpointsApart(t *testing.T) {
 	const slots, periods = 58, 8
 	spec := specWithMemory(6112)
-	g, _ := LayoutOf(spec)
+	gap := checkpointGap(spec.Bundle.MemoryBytes)
 	var writers [periods]int
 	for member := range slots {
 		spec.Args = []string{fmt.Sprint(member)}
-		first := g.firstCheckpoint(shareOf(spec))
-		writers[periods*(first%g.checkpointGap())/g.checkpointGap()]++
+		pace, first := NewPace(spec, 0), time.Duration(0)
+		for !pace.Keeps(1, first, func() uint64 { return spec.Bundle.MemoryBytes }) {
+			first += time.Second
+		}
+		writers[periods*(first%gap)/gap]++
 		for n := range MaxCheckpoints {
-			if CheckpointsWithin(spec, first+time.Duration(n)*g.checkpointGap()) <= n {
+			if CheckpointsWithin(spec, first+time.Duration(n)*gap) <= n {
 				t.Fatalf("a job whose first checkpoint comes at %v has no room for number %d", first, n+1)
 			}
 		}

@@ -81,7 +81,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 	}
 
 	most := min(cmp.Or(job.Checkpoints, MaxCheckpoints), g.checkpointsWithin(Forever))
-	pace := pace{g, chunks, most, time.Now().Add(g.firstCheckpoint(shareOf(job.Task.Spec)) - g.checkpointGap()), m.at, time.Now()}
+	checkpoints := checkpointer{NewPace(job.Task.Spec, m.at), chunks, most, time.Now(), 0}
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
 		m.Expect(g.planFrom(stretch))
 		if record, err = r.takeStretch(record, m, tick); err != nil {
@@ -89,7 +89,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		}
 		keep := !rootOnly && (m.end != nil || r.isCheckpoint(stretch))
 		if keep && m.end == nil && g.chunked {
-			if keep, err = pace.begin(m); err != nil {
+			if keep, err = checkpoints.begin(m); err != nil {
 				return root, nil, fmt.Errorf("beginning a checkpoint: %w", err)
 			}
 		}

@@ -90,6 +90,7 @@ func (m *instance) Sums() []byte                  { return nil }
 func (m *instance) StepWith([]byte) (bool, error) { return true, m.Step() }
 func (m *instance) Files() *folder.Folder         { return m.job.Files }
 func (m *instance) Memory() []byte                { return m.memory }
+func (m *instance) SavedBytes() uint64            { return uint64(len(m.memory)) }
 func (m *instance) Close()                        {}
 
 func (m *instance) Fingerprint() uint64 {

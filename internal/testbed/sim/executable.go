@@ -50,8 +50,16 @@ func executableBill(spec *pb.Spec, ask *pb.Ask, run time.Duration, speed float64
 	// On average the last checkpoint is half as far back as it can be.
 	longestReplay := trace.ReplayTime(labExecutable, referee.Section(middle), time.Duration(float64(run)/speed))
 	replay := time.Duration(float64(longestReplay)*speed/2) + stretch
-	if program.KindOf(spec) == program.Executable { // the question is then a real one, and so is the time that it is allowed
-		replay = min(replay, trace.ReplayTime(spec, ask.Question, run))
+	if program.KindOf(spec) == program.Executable { // the question is then a real one
+		layout, _ := trace.LayoutOf(spec)
+		states := layout.Stretch(ask.Question.FirstState)
+		switch states.First = max(states.First, 1) - 1; ask.Question.Kind {
+		case pb.QuestionKind_QUESTION_KIND_STATE:
+			states = trace.Span{First: ask.Question.LastState, Last: ask.Question.LastState}
+		case pb.QuestionKind_QUESTION_KIND_SECTION:
+			states.Last = ask.Question.LastState
+		}
+		replay = timeToRebuild(spec, states, run, speed, stateBytes)
 	}
 
 	switch ask.Question.Kind {
@@ -84,13 +92,13 @@ func leadUpWork(spec *pb.Spec, ruling *pb.Ruling, run time.Duration) time.Durati
 }
 
 // deliveryBill is executableBill for the delivery of a job that does run to its exit. The ledger has then drawn the sample
-// at an executable's rate, and the question says how far the stretch is from one of the checkpoints that the lab's executable would have.
+// at an executable's rate.
 func deliveryBill(task *pb.Task, q *pb.Question, run time.Duration, speed float64, of sizes) bill {
 	b := bill{worker: time.Duration(of.outputBytes) * packingPerByte, uploadedBytes: of.outputBytes}
 	if len(q.Reruns) > 0 {
-		step, leg := run/time.Duration(ledgertest.Length(task.Spec)), run/time.Duration(max(1, trace.CheckpointsWithin(labExecutable, time.Duration(float64(run)/speed))))
-		b.referee = step * time.Duration(q.Reruns[0].LastState-q.Reruns[0].FirstState+1)
-		b.worker += step*time.Duration(q.Reruns[0].FirstState)%leg + b.referee
+		first, last := q.Reruns[0].FirstState, q.Reruns[0].LastState
+		b.referee = run / time.Duration(ledgertest.Length(task.Spec)) * time.Duration(last-first+1)
+		b.worker += timeToRebuild(task.Spec, trace.Span{First: max(first, 1) - 1, Last: last}, run, speed, of.stateBytes)
 		b.uploadedBytes += of.stateBytes
 	}
 	b.referee += time.Duration(b.uploadedBytes) * workPerByte

@@ -65,6 +65,9 @@ func (w *Worker) run(a workerside.Run) {
 		w.ending(0, func() { w.finish(r) })
 	})
 	r.Sign = func() *pb.Prefix { return w.sign(r) }
+	if _, work := checkpointsOf(a.Task.Spec, r.Takes, w.sizesOf[string(a.Task.Spec.Input.Sha256)].stateBytes); work > 0 && w.executables[string(a.Task.Spec.Input.Sha256)] {
+		r.Skip(0, time.Duration(float64(work)/w.Speed))
+	}
 	w.skipAhead(r)
 	w.foreseeHints(r, a.Hints)
 	w.fillMemory(r, from != nil)

@@ -155,6 +155,16 @@ func (m *instance) Save(keep bool) ([]byte, error) {
 	return ref.Append(nil), err
 }
 
+// SavedBytes counts afresh. [process.stateBytes] keeps its sum for the limit on memory, which must not depend on when this is asked.
+func (m *instance) SavedBytes() (size uint64) {
+	for p := range m.processes {
+		for _, piece := range p.pieces() {
+			size += uint64(len(piece))
+		}
+	}
+	return size
+}
+
 // Restore lets a state hold any code and data at all, since the jail is what confines
 // those. It checks only what the parent relies on.
 func (m *instance) Restore(from io.Reader) error {
