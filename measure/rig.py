@@ -86,13 +86,18 @@ class Metered(Process):
                 self.signal(signal.SIGCONT)
 
 
+def bucket_command(server: Sequence[str], folder: Path, listen: str) -> list[str]:
+    """Makes an empty bucket called outputs, and returns the command with which versitygw serves it."""
+    for path in "store/outputs", "metadata":
+        (folder / path).mkdir(parents=True)
+    return [*server, "--port", listen, "--quiet", "--access", BUCKET_KEYS["AWS_ACCESS_KEY_ID"],
+            "--secret", BUCKET_KEYS["AWS_SECRET_ACCESS_KEY"], "posix", "--sidecar", f"{folder}/metadata", f"{folder}/store"]
+
+
 @contextmanager
 def bucket(server: Sequence[str], folder: Path, address: str, port: int) -> Iterator[str]:
     """Runs versitygw, and yields the address of an empty bucket."""
-    for path in "store/outputs", "metadata":
-        (folder / path).mkdir(parents=True)
-    command = [*server, "--port", f"{address}:{port}", "--quiet", "--access", BUCKET_KEYS["AWS_ACCESS_KEY_ID"],
-               "--secret", BUCKET_KEYS["AWS_SECRET_ACCESS_KEY"], "posix", "--sidecar", f"{folder}/metadata", f"{folder}/store"]
+    command = bucket_command(server, folder, f"{address}:{port}")
     with open(folder / "log", "w") as log, subprocess.Popen(command, stdout=log, stderr=log) as child:
         try:
             yield f"http://{address}:{port}/outputs"

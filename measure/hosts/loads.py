@@ -1,7 +1,7 @@
 """The nights that `night.py` plays. Every host derives the same jobs and fleet from a name, a seed and the number of cores."""
 import math
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from fleet import Machine, Row
 
@@ -16,6 +16,10 @@ class Load:
     machines: list[Machine]  # each is one worker, on a core of its own
     loss: float = 0
     kill_leader_s: float = math.inf
+    patience_s: float = 520
+    shared_bytes: int = 4_000_000
+    trial: tuple[int, ...] = 1, 1000, COAST_CELLS, COAST_SAVED
+    limits: tuple[str, ...] = "--disk", "2GB", "--memory", "2GB"  # of each worker
 
 
 def ocean(rng: random.Random, count: int, steps: int) -> list[Row]:
@@ -23,9 +27,10 @@ def ocean(rng: random.Random, count: int, steps: int) -> list[Row]:
             for i in range(count)]
 
 
-def coast(rng: random.Random, count: int, run_s: float) -> list[Row]:
+def coast(rng: random.Random, count: int, run_s: float, cells: int = COAST_CELLS, saved: int = COAST_SAVED) -> list[Row]:
+    step_s = COAST_STEP_S * (cells / COAST_CELLS)
     return [{"name": f"m{i:06}", "program": "coast", "files": ["forcing.bin"],
-             "args": [str(n) for n in (rng.getrandbits(31), round(run_s * rng.uniform(0.7, 1.3) / COAST_STEP_S), COAST_CELLS, COAST_SAVED)]}
+             "args": [str(n) for n in (rng.getrandbits(31), round(run_s * rng.uniform(0.7, 1.3) / step_s), cells, saved)]}
             for i in range(count)]
 
 
@@ -42,6 +47,22 @@ def fleet(rng: random.Random, cores: int, many_owners: bool, faults: bool, drift
     return machines
 
 
+def large(jobs: random.Random, rng: random.Random, count: int, share: float) -> Load:
+    """The large night's shape, with a share of its sizes. The first sixth of the machines are volunteers, and two of those cheat.
+
+    The cheats have one owner, so that no job has both and ends both-wrong."""
+    run_s, cells, saved = 120 * share, round(share * 2**28), round(share * 25e6)
+    trusted = max(1, count // 12)
+    machines = [Machine("rogue", f"{kind}:rate=1,seed={rng.getrandbits(31)}", turns_s=0) for kind in ("lie", "flip")]
+    machines += [Machine(f"home-{i}") for i in range(2, count // 6)]
+    rented = [Machine(f"cloud-{i % 4}") for i in range(count - trusted - len(machines))]
+    for i in range(count // 12):
+        rented[i] = replace(rented[i], leaves_s=rng.uniform(1, 4) * run_s)
+    machines += rented + [Machine("trusted", trusted=True)] * trusted
+    return Load(f"large-{cells}", coast(jobs, round(2.5 * count), run_s, cells, saved), machines, 0.05, patience_s=2400,
+                shared_bytes=round(share * 1e9), trial=(1, 4, cells, saved), limits=("--disk", "24GB", "--memory", "7GB"))
+
+
 def load(name: str, seed: int, cores: int) -> Load:
     """A name may end in a dot and anything, which gives the same jobs to another fleet."""
     jobs, rng, share = random.Random(seed), random.Random(f"{name} {seed}"), cores / 1024
@@ -54,4 +75,8 @@ def load(name: str, seed: int, cores: int) -> Load:
             return Load("tiny", ocean(jobs, round(100_000 * share), 10_000), fleet(rng, cores, False, False, False))
         case "lab":  # the lab's night, with an hour in 32 s: an executable, 13 jobs a machine, and machines that leave for good
             return Load("lab", coast(jobs, round(13_333 * share), 8), fleet(rng, cores, True, True, False, 32), 0.05, 120)
+        case "large":
+            return large(jobs, rng, cores, 1)
+        case "large_rehearsal":
+            return large(jobs, rng, cores, 1 / 64)
     raise SystemExit(f"no load is called {name}")
