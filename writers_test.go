@@ -30,8 +30,8 @@ func TestOnlyTheGameWritesAJob(t *testing.T) {
 						t.Errorf("%s writes %s. Make that a rule of package game", at, w.field)
 					case receiverOf(declaration) == "Game":
 						t.Errorf("%s writes %s, but a Game only reads. Make it a method of Turn", at, w.field)
-					case slices.Contains(reviewFields, w.field) && filepath.Base(at.Filename) != "review.go":
-						t.Errorf("%s writes %s, which only review.go may", at, w.field)
+					case slices.Contains(reviewFields, w.field) && !slices.Contains([]string{"review.go", "earlier.go"}, filepath.Base(at.Filename)):
+						t.Errorf("%s writes %s, which only review.go and the conversion may", at, w.field)
 					default:
 						byTheGame++
 					}
@@ -47,7 +47,7 @@ func TestOnlyTheGameWritesAJob(t *testing.T) {
 // The API trims and fills in these, in its own copies from a snapshot, to make its answers. It cannot store them.
 var fieldsOfAnswers = []string{"Job.Spec", "Job.Copied", "Job.Result"}
 
-var reviewFields = []string{"Job.Doubted", "Job.Audited", "Job.AuditUnasked", "Job.Recall"}
+var reviewFields = []string{"Job.Review", "Job.Recall"}
 
 func packagesThatReachTheRecords(t *testing.T) []*packages.Package {
 	listing, err := exec.Command("go", "list", "-f", `{{range .Deps}}{{if eq . "`+recordsPackage+`"}}{{$.ImportPath}}{{end}}{{end}}`, "./...").Output()

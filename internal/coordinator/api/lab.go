@@ -155,7 +155,7 @@ func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResp
 		if req.Leg > uint32(len(legs)) {
 			return apierror.NotFound("%s has no leg %d: its latest is leg %d", job.Name, req.Leg, len(legs))
 		} else if req.Leg > 0 {
-			legs, superseded = legs[:req.Leg], int(req.Leg) < len(legs) && legs[req.Leg].Astray
+			legs, superseded = legs[:req.Leg], int(req.Leg) < len(legs) && game.Astray(legs[req.Leg])
 		}
 		if req.Explain {
 			resp.Use = useOf(r, report.NewRecalls(r).In(b), job)

@@ -53,7 +53,7 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 	}
 	return inWholeRun(&pb.Job{
 		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: slices.Concat(job.EarlierDisputes, job.Disputes),
-		Drawn: job.NeedsReplay || job.AllMarked, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited, Cancelled: job.Cancelled,
+		Drawn: game.NeedsReplay(job), Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited, Cancelled: job.Cancelled,
 	})
 }
 

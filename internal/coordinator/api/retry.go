@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -181,7 +182,7 @@ func readUnrepeated(r ledger.Reader) unrepeated {
 	var queue []ledger.JobID
 	for id, recall := range ledger.ReadPendingRecalls(r, 0) {
 		id = id.Or(recall.LegOf)
-		if jobs[id] = jobs[id] || recall.Unrepeated; recall.Unrepeated && recall.Checking {
+		if jobs[id] = jobs[id] || recall.Obstacle == game.Unrepeated; recall.Obstacle == game.Unrepeated && recall.Checking {
 			queue = append(queue, walk.Users(r, id)...)
 		}
 	}

@@ -180,7 +180,9 @@ func mayHaveLostTrust(w *ledgerpb.Worker) bool {
 func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		// The output follows from the root, so only one of its holders is asked for it.
-		delivered := func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(game.RootOf(a), game.RootOf(b)) }
+		delivered := func(b *ledgerpb.Attempt) bool {
+			return game.RepeatedOutput(b) && bytes.Equal(game.RootOf(a), game.RootOf(b))
+		}
 		agrees := game.HoldsAccepted(job, a) || slices.ContainsFunc(job.Attempts, delivered)
 		return a.Owner == game.Referee && agrees && trust.BearsOut(ledger.ReadWorker(r, a.Worker), job, a)
 	})
@@ -257,7 +259,7 @@ func (g gatherer) noteLostRuns(legs []*ledgerpb.Job) {
 func (g gatherer) noteUnchecked(job *ledgerpb.Job) {
 	for _, d := range job.Draws {
 		for _, a := range job.Attempts {
-			if job.GivenUp && a.Id == d.Checks {
+			if job.Obstacle == game.GivenUp && a.Id == d.Checks {
 				g.unchecked[a.Worker] = true
 			}
 		}
@@ -317,7 +319,7 @@ func (g gatherer) noteAccepted(legs ...*ledgerpb.Job) (doubtful bool) {
 				restsOn = &g.OnThreeOwners
 			}
 		default:
-			restsOn, weak = &g.OnTwoOwners, len(believed) < 2 && !job.Doubted && !job.Audited
+			restsOn, weak = &g.OnTwoOwners, len(believed) < 2 && !game.InQuestion(job)
 			if owners := job.Result.Owners; len(owners) == 2 {
 				pairs[[2]string(owners)] = true
 			}

@@ -121,14 +121,6 @@ func (g Game) voices(attempts []*Attempt, party func(*Attempt) string) (n int) {
 	return n
 }
 
-// AwaitsReplay reports whether only a trusted replay can move a job on.
-func AwaitsReplay(job *Job) bool { return (job.NeedsReplay || job.AllMarked) && !Replayed(job) }
-
-// Replayed reports whether a trusted replay of a job stands.
-func Replayed(job *Job) bool {
-	return has(job, func(a *Attempt) bool { return Trusted(a) && Stands(job, a) })
-}
-
 // deliverer returns the voucher to ask for the output, or nil if one has been asked already or none is free. If one
 // of them is a trusted replay, it is asked even while an untrusted worker still owes the output.
 func deliverer(vouchers []*Attempt) (latest *Attempt) {
@@ -163,7 +155,7 @@ func spokenAgainst(job *Job, c Commitment) bool {
 
 // contradicted reports whether a root that stands has given another output than the accepted one.
 func contradicted(job *Job) bool {
-	return has(job, func(a *Attempt) bool { return a.OtherOutput && Stands(job, a) })
+	return has(job, func(a *Attempt) bool { return otherOutput(a) && Stands(job, a) })
 }
 
 // Overturned reports whether the referee has refuted a job's accepted root. A verdict

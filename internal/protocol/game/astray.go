@@ -12,6 +12,9 @@ import (
 // So the later legs are astray. No run from the new state can have their roots, so they are judged by their outputs (byoutput.go).
 // Trusted workers replay them in order, each from the end of the replay before, and the output of the last leg decides.
 
+// Astray reports whether a job is such a leg.
+func Astray(job *Job) bool { return job.GetAstrayFrom() != 0 }
+
 // laterLegsDecide reports whether a delivery can be carried on to an output that the lab has been given.
 func (t Turn) laterLegsDecide(f *pb.Finding) bool {
 	if !IsEarlierLeg(t.Job) || !goesOn(t.Job, f) {
@@ -25,8 +28,8 @@ func (t Turn) laterLegsDecide(f *pb.Finding) bool {
 func (t Turn) handOn(f *pb.Finding, asAccepted bool) {
 	next := t.nextLeg()
 	switch leg := next.Job; {
-	case leg.Astray && leg.Doubted && t.Job.OutputWanted: // it has yet to be replayed
-	case leg.Astray && !bytes.Equal(f.Output.GetSha256(), StartOf(leg).GetSha256()), !leg.Astray && !asAccepted:
+	case Astray(leg) && Doubted(leg) && ReviewedFor(t.Job, ForNextLeg): // it has yet to be replayed
+	case Astray(leg) && !bytes.Equal(f.Output.GetSha256(), StartOf(leg).GetSha256()), !Astray(leg) && !asAccepted:
 		for later := t; IsEarlierLeg(later.Job); {
 			later = later.nextLeg()
 			later.goAstray()
@@ -45,8 +48,8 @@ func (t Turn) goAstray() {
 		t.do(FollowUp{})
 		t.stopComparing()
 	}
-	leg.Astray, leg.AstrayFrom, leg.ReplayDiffered = true, t.Clerk.Now().Attempt, false
-	addReason(leg, ForDoubt)
+	leg.AstrayFrom, leg.ReplayDiffered = t.Clerk.Now().Attempt, false
+	t.addReason(ForDoubt)
 	t.awaitNewStart()
 }
 
@@ -65,7 +68,7 @@ func (t Turn) awaitNewStart() {
 
 // refutedLeg returns the job itself if the referee has refuted its root, or else such a leg that has sent it astray.
 func (t Turn) refutedLeg() (Turn, bool) {
-	for !Overturned(t.Job) && t.Job.Astray {
+	for !Overturned(t.Job) && Astray(t.Job) {
 		t = t.legBefore()
 	}
 	return t, Overturned(t.Job)

@@ -21,7 +21,7 @@ import (
 // No other worker's word would do, since a liar in such a recall could not be convicted.
 
 // byOutput reports whether a job is judged so.
-func byOutput(job *Job) bool { return Older(job) || job.Astray }
+func byOutput(job *Job) bool { return Older(job) || Astray(job) }
 
 // Older reports whether a job has started under other rules than this program's. It has a result then, because an
 // upgrade starts the others again.
@@ -45,23 +45,27 @@ func (t Turn) Upgrade() {
 		return
 	}
 	// The one honest worker may be among those that can no longer be heard. Only a trusted replay may stand in for it.
-	job.NeedsReplay = job.NeedsReplay || len(job.Attempts) > 0
+	if len(job.Attempts) > 0 {
+		requireReplay(job, replayUpgraded)
+	}
 	job.EarlierAttempts, job.EarlierDisputes = slices.Concat(job.EarlierAttempts, job.Attempts), slices.Concat(job.EarlierDisputes, job.Disputes)
 	t.do(UnlistDraws{})
-	job.Attempts, job.Disputes, job.Draws, job.StartOlder = nil, nil, nil, job.Spec.Leg.GetStart() != nil
+	job.Attempts, job.Disputes, job.Draws = nil, nil, nil
+	obstruct(job, olderStart, job.Spec.Leg.GetStart() != nil)
 	Start(job, format.Current)
 }
 
 // UpgradeReview is for an older job that is under review. Today's rules may repeat what earlier ones could not.
-func (t Turn) UpgradeReview() { t.raise(0) }
+func (t Turn) UpgradeReview() {
+	countAfresh(t.Job, latestReason(t.Job))
+	t.Reopen()
+}
 
 // stopComparing ends all that is under way in a job that is to be judged by its output, at no cost to any worker.
 func (t Turn) stopComparing() {
 	job := t.Job
 	forgoChecks(job)
-	if t.setWantsOpponent(false); lastForOpponent(job) {
-		dropReplay(job) // there is no liar left to dispute with
-	}
+	t.dropReasons(ForOpponent) // there is no liar left to dispute with
 	for _, a := range job.Attempts {
 		if Committed(a) && Held(a) {
 			t.breakOff(a, abandoned)
@@ -118,12 +122,11 @@ func (t Turn) settleByOutput() {
 // recheckByOutput notes when replays have been tried for long enough. Only [Turn.compareOutput] answers a reason.
 func (t Turn) recheckByOutput() {
 	job := t.Job
-	if hasStaleStart(job) && job.Restarted == nil && t.Review() != 0 && Idle(job) {
+	if hasStaleStart(job) && job.Restarted == nil && t.review() != 0 && Idle(job) {
 		t.releaseStart() // so the leg before is asked for a new one
 	}
-	job.Unrepeated = job.Unrepeated || !mayReplay(job) || Exhausted(job) && Idle(job)
-	if unasked(job) && !t.mayYetEnd() {
-		dropReplay(job)
+	if !mayReplay(job) || Exhausted(job) && !moving(job) {
+		obstruct(job, Unrepeated, true)
 	}
 }
 
@@ -146,7 +149,7 @@ func (t Turn) compareOutput(a *Attempt, f *pb.Finding) {
 	if a.Error = whyRootsDiffer(job) + ", and gave the accepted output, so it counts for that root"; !same {
 		a.Error = whyRootsDiffer(job) + ", and ended in another state, so the later legs decide"
 	}
-	if a.SameOutput = true; !Overturned(job) {
+	if a.Output = gaveSame; !Overturned(job) {
 		t.forgetOutline(a)
 		a.CountsFor = job.Result.Root
 		for _, other := range job.Attempts {
@@ -157,26 +160,29 @@ func (t Turn) compareOutput(a *Attempt, f *pb.Finding) {
 	}
 	release(a)
 	t.do(LetGo{Attempt: a})
-	answerReasons(job, ForDoubt)
-	dropReplay(job)
+	t.dropReasons(forCheck)
 	if t.confirm([]*Attempt{a}); sameBytes(again, job.Result) {
 		t.do(FindOutput{})
 	}
 	if IsEarlierLeg(job) {
 		t.handOn(f, same)
 	}
-	job.Unrepeated = t.outputLost() // the same files, in a pack with other bytes
+	obstruct(job, Unrepeated, t.outputLost()) // the same files, in a pack with other bytes
 }
 
 // weighOtherOutput is for a replay that has not given the accepted output.
 func (t Turn) weighOtherOutput(replay *Attempt) {
 	const mostThatDisagree = 3
 	job := t.Job
-	insist(job) // the accepted output may be a lie, so cancelling an audit must not make it pass for a good one
-	job.Unrepeated, replay.Error = true, whyRootsDiffer(job)+", and gave another output"
+	// The accepted output may be a lie. Nobody can cancel a doubt, and the leader begins no audit beside another.
+	if t.replaceReasons(0, ForDoubt); ReviewedFor(job, ForOwnAudit) {
+		t.replaceReasons(ForOwnAudit, ForAudit)
+	}
+	obstruct(job, Unrepeated, true)
+	replay.Error = whyRootsDiffer(job) + ", and gave another output"
 	t.setAside(replay)
 	if wrong, ok := t.refutedLeg(); ok {
-		answerReasons(job, ForDoubt|forReplay)
+		t.dropReasons(forCheck)
 		wrong.do(Reopen{})
 		wrong.condemn(anotherOutput)
 		return
@@ -185,20 +191,20 @@ func (t Turn) weighOtherOutput(replay *Attempt) {
 		return
 	}
 	// The replay may have flipped a bit, and no referee can check it. So an alarm takes two that agree.
-	replay.OtherOutput = true
+	replay.Output = gaveOther
 	alike := func(a *Attempt) bool {
-		return a.SetAside && a.OtherOutput && bytes.Equal(a.Root, replay.Root) && t.Trust.StillReplay(job, a)
+		return a.SetAside && otherOutput(a) && bytes.Equal(a.Root, replay.Root) && t.Trust.StillReplay(job, a)
 	}
 	if Count(job.Attempts, alike) > 1 {
 		t.condemn("it was accepted before an upgrade, and two trusted replays agree on another output")
 	} else {
-		job.Unrepeated = Count(RecentAttempts(job), (*Attempt).GetOtherOutput) >= mostThatDisagree
+		obstruct(job, Unrepeated, Count(RecentAttempts(job), otherOutput) >= mostThatDisagree)
 	}
 }
 
 // outlastsUpgrades reports whether a job has one right output under all rules. No jail and no folder has a say in it.
 func outlastsUpgrades(job *Job) bool {
-	return !platform.NeedsJail(job.Spec) && program.KindOf(job.Spec) == program.StepFunction && len(job.Spec.Files) == 0 && job.Result.Files == nil && !job.Astray
+	return !platform.NeedsJail(job.Spec) && program.KindOf(job.Spec) == program.StepFunction && len(job.Spec.Files) == 0 && job.Result.Files == nil && !Astray(job)
 }
 
 func whyRootsDiffer(job *Job) string {

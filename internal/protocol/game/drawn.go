@@ -36,7 +36,7 @@ func (t Turn) Draw(party string, checked *Attempt, allowedMs int64) {
 
 // StandIn is for a draw that has fallen to the referee. That is for good, or colluders would have a second draw once the weight is back.
 func (t Turn) StandIn(checked *Attempt) {
-	if t.Job.NeedsReplay, t.Job.StoodIn = true, true; checked != nil {
+	if requireReplay(t.Job, replayStoodIn); checked != nil {
 		checked.StoodIn = true
 	}
 	t.do(Reconsider{})
@@ -53,7 +53,7 @@ func (t Turn) Lapse(draw, leg uint32) {
 // Barred reports whether a run by a party would add nothing to a job. It could not remove the doubt about the result, or
 // the party, or one that it may not check, already has an attempt that counts.
 func (g Game) Barred(party string) bool {
-	return g.Job.Doubted && party != Referee && g.vouchedFor(party) || has(g.Job, func(a *Attempt) bool {
+	return Doubted(g.Job) && party != Referee && g.vouchedFor(party) || has(g.Job, func(a *Attempt) bool {
 		return !g.Trust.Independent(a.Party, party) && (UnderWay(a) || g.vouches(a) && !unresponsive(a) || hasHadItsSay(g.Job, a))
 	})
 }
@@ -65,7 +65,7 @@ func (g Game) Barred(party string) bool {
 // It reads only the record, so no change in the fleet can make it stale.
 func hasHadItsSay(job *Job, a *Attempt) bool {
 	recent := RecentAttempts(job)
-	return job.Doubted && len(recent) >= MaxAttemptsBeforeReplay/2 && slices.Contains(recent, a) &&
+	return Doubted(job) && len(recent) >= MaxAttemptsBeforeReplay/2 && slices.Contains(recent, a) &&
 		Is(a, Released) && !a.Silent && !Trusted(a) && HoldsAccepted(job, a) && !Gainsaid(job)
 }
 

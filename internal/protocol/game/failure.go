@@ -64,7 +64,7 @@ func (t Turn) stakeReplay() {
 	if len(stakers) < 2 || has(job, (*Attempt).GetStaked) {
 		return
 	}
-	job.NeedsReplay = true
+	requireReplay(job, replayDefeated)
 	for _, a := range stakers {
 		a.Staked = true
 		t.do(Stake{Attempt: a})

@@ -80,7 +80,7 @@ func beingFinished(job *Job, closed *Attempt) bool {
 func finish(job *Job, run *Attempt, c *ledgerpb.Commit) *Attempt {
 	closed := WithID(job.Attempts, run.Finishes)
 	if !CommitmentOf(c).continues(closed) {
-		job.NeedsReplay = true
+		requireReplay(job, replayTrustInDoubt)
 		run.State, run.Error = pb.AttemptState_ATTEMPT_STATE_CANCELLED, "it came to a root that no whole run has"
 		return nil
 	}

@@ -30,7 +30,7 @@ type Debt struct {
 // Debts returns the roots that a job is owed.
 func Debts(job *Job) (debts []Debt) {
 	switch {
-	case Agreed(job) && !job.Doubted, Replayed(job):
+	case Agreed(job) && !Doubted(job), Replayed(job):
 		return nil
 	case job.Result != nil && !Agreed(job):
 		return unendedChecks(job)
@@ -125,7 +125,7 @@ func owedBy(job *Job, party string) []*ledgerpb.Draw {
 // unendedChecks returns the debts of a job that has ended with no root: the checks that have yet to bear a root
 // out or refute it.
 func unendedChecks(job *Job) (debts []Debt) {
-	if job.GivenUp || Exhausted(job) || !mayReplay(job) || Unfinishable(job) != nil {
+	if job.Obstacle == GivenUp || Exhausted(job) || !mayReplay(job) || Unfinishable(job) != nil {
 		return nil
 	}
 	if has(job, func(a *Attempt) bool { return Trusted(a) && HasCheckedEnough(job, a, PrefixOf(a)) }) {
@@ -141,7 +141,7 @@ func unendedChecks(job *Job) (debts []Debt) {
 			debts = append(debts, Debt{Party: d.Party, Attempt: checker})
 		}
 	}
-	if job.StoodIn && has(job, inQuestion) {
+	if StoodIn(job) && has(job, inQuestion) {
 		debts = append(debts, Debt{Party: Referee})
 	}
 	return debts
@@ -162,7 +162,7 @@ func HasCheckedEnough(job *Job, checker *Attempt, signed trace.Prefix) bool {
 	switch {
 	case job.Result == nil || Agreed(job) || len(signed) == 0:
 		return false
-	case Trusted(checker) && Granted(checker) && job.WantsOpponent: // a verdict takes a whole trace
+	case Trusted(checker) && Granted(checker) && SeeksOpponent(job): // a verdict takes a whole trace
 		return false
 	case Trusted(checker): // a finish has not taken the first steps
 		return checker.Finishes == 0 && !has(job, func(a *Attempt) bool { return inQuestion(a) && !bearsOut(signed, a) })

@@ -3,6 +3,7 @@ package game
 import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -32,9 +33,20 @@ func (t Turn) InputsChanged(its bool) {
 // Needs returns the blobs that it takes to run a job from its first step.
 func Needs(job *Job) []*pb.Content { return content.Blobs(trace.WholeRun(job.Spec)) }
 
+const (
+	pruned   = ledgerpb.Inputs_INPUTS_PRUNED
+	borrowed = ledgerpb.Inputs_INPUTS_BORROWED
+)
+
+// Pruned reports whether a drop has released a job's inputs. It may have borrowed them since.
+func Pruned(job *Job) bool { return job.Inputs >= pruned }
+
+// NamesInputs reports whether its record keeps them from being deleted.
+func NamesInputs(job *Job) bool { return job.Inputs != pruned }
+
 // Prune notes that a drop has released a job's inputs, and its start if it is a leg.
 func Prune(job *Job) {
-	job.Pruned, job.StartFreed = true, job.StartFreed || content.IsBlob(StartOf(job))
+	job.Inputs, job.StartFreed = max(job.Inputs, pruned), job.StartFreed || content.IsBlob(StartOf(job))
 }
 
 // PruneOutlines notes that a drop has deleted its outlines too.
@@ -42,8 +54,9 @@ func PruneOutlines(job *Job) { job.OutlinesGone = true }
 
 // borrowInputs is for a pruned job that takes runs again. The batch that keeps its inputs may be dropped before they end.
 func (t Turn) borrowInputs() {
-	if job := t.Job; job.Pruned && !job.BorrowsInputs && t.Clerk.Checkable(job) {
-		job.BorrowsInputs, job.InputsGone = true, false
+	if job := t.Job; job.Inputs == pruned && t.Clerk.Checkable(job) {
+		job.Inputs = borrowed
+		obstruct(job, InputsGone, false)
 		for _, c := range Needs(job) {
 			t.do(UseBlob{Content: c})
 		}
@@ -52,8 +65,8 @@ func (t Turn) borrowInputs() {
 
 // returnInputs is for a job that has been archived.
 func (t Turn) returnInputs() {
-	if job := t.Job; job.BorrowsInputs && !UnderReview(job) {
-		job.BorrowsInputs = false
+	if job := t.Job; job.Inputs == borrowed && !UnderReview(job) {
+		job.Inputs = pruned
 		for _, c := range Needs(job) {
 			t.do(ReleaseBlob{Content: c})
 		}

@@ -69,11 +69,11 @@ func (t Turn) beginNextLeg(f *pb.Finding) {
 func (t Turn) alarmLaterLegs() {
 	for leg := t; IsEarlierLeg(leg.Job) && !leg.Job.Alarm; leg = leg.nextLeg() {
 		leg.Job.Alarm = true
-		answerReasons(leg.Job, ForDoubt|forReplay)
+		leg.dropReasons(forCheck)
 		leg.revisit()
 	}
 	if latest := t.latestLeg(); latest.Job.StartFreed && UnderReview(latest.Job) { // no right run will give its start
-		answerReasons(latest.Job, ForDoubt|forReplay)
+		latest.dropReasons(forCheck)
 		latest.Reopen()
 	}
 }

@@ -1,6 +1,9 @@
 package game
 
-import pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+import (
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
 
 const (
 	// MaxAttempts is where a job that keeps losing its workers is given up.
@@ -18,14 +21,33 @@ func Exhausted(job *Job) bool {
 }
 
 // RecentAttempts returns those that count toward a job's limits. Each new reason for a recall starts the count again.
-func RecentAttempts(job *Job) []*Attempt { return job.Attempts[job.AttemptsBeforeRecall:] }
+func RecentAttempts(job *Job) []*Attempt { return job.Attempts[job.Since.GetAttempts():] }
 
-func countAfresh(job *Job) {
-	job.AttemptsBeforeRecall, job.DrawsBeforeRecall = uint32(len(job.Attempts)), uint32(len(job.Draws))
+// countAfresh also takes away the obstacle of a recall, unless no run could pass that. A job with no root has forgone its checks for good.
+func countAfresh(job *Job, reason Review) {
+	job.Since = &ledgerpb.Since{Reason: uint32(reason), Attempts: uint32(len(job.Attempts)), Draws: uint32(len(job.Draws))}
+	obstruct(job, job.Obstacle, job.Obstacle == InputsGone || !Agreed(job))
+}
+
+// What can keep a job from its runs. state.proto explains each.
+const (
+	GivenUp    = ledgerpb.Obstacle_OBSTACLE_GIVEN_UP
+	Unrepeated = ledgerpb.Obstacle_OBSTACLE_UNREPEATED
+	olderStart = ledgerpb.Obstacle_OBSTACLE_OLDER_START
+	InputsGone = ledgerpb.Obstacle_OBSTACLE_INPUTS_GONE
+)
+
+// obstruct notes whether a job has an obstacle. Of two, it keeps the later in that list.
+func obstruct(job *Job, obstacle ledgerpb.Obstacle, has bool) {
+	if has {
+		job.Obstacle = max(job.Obstacle, obstacle)
+	} else if job.Obstacle == obstacle {
+		job.Obstacle = ledgerpb.Obstacle_OBSTACLE_UNSPECIFIED
+	}
 }
 
 // recentDraws counts the draws that do.
-func recentDraws(job *Job) int { return len(job.Draws) - int(job.DrawsBeforeRecall) }
+func recentDraws(job *Job) int { return len(job.Draws) - int(job.Since.GetDraws()) }
 
 // mayReplay reports whether a job may have one more trusted replay.
 func mayReplay(job *Job) bool {

@@ -38,7 +38,7 @@ func PhaseOf(job *Job) Phase {
 		return Reviewing
 	case job.Recall == recallBlocked:
 		return Blocked
-	case job.WantsOpponent || has(job, func(a *Attempt) bool { return !a.Released }):
+	case SeeksOpponent(job) || has(job, func(a *Attempt) bool { return !a.Released }):
 		return Settling
 	}
 	return Settled

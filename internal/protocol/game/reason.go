@@ -15,7 +15,13 @@ const (
 
 	// For a trusted worker.
 	SavesTime
-	ReplayRequired
+	AllMarked
+	Upgraded
+	ReplayRequested
+	MayErrAlike
+	TrustInDoubt
+	TwoDefeated
+	DrawnForReferee
 	MuchTried
 	LiarDrawnAgain
 	Stonewalled
@@ -42,7 +48,13 @@ var reasons = [...]string{
 	OutputLost:      "its output must be computed again",
 	MemberUnheard:   "a worker that was given the job has not been heard",
 	SavesTime:       "a replay could save time",
-	ReplayRequired:  "only a trusted replay can decide it",
+	AllMarked:       "all who agree on it have drifted lately",
+	Upgraded:        "its earlier runs were made before an upgrade",
+	ReplayRequested: "its batch asks for a replay of every job",
+	MayErrAlike:     "those who agree on it may be wrong in the same way",
+	TrustInDoubt:    "the steps that a trusted worker took for it are in doubt",
+	TwoDefeated:     "two parties could not finish it",
+	DrawnForReferee: "the draw for its check fell to a trusted worker",
 	MuchTried:       "many runs have not decided it",
 	LiarDrawnAgain:  "a party whose run was refuted has had to be drawn again",
 	Stonewalled:     "run after run has given a root, and then no answer",

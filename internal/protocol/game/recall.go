@@ -14,32 +14,35 @@ func (t Turn) recallable() bool { return Agreed(t.Job) && !t.Job.Alarm && t.Cler
 // Doubt has an accepted job checked by a third party, unless that could show nothing new.
 func (t Turn) Doubt() {
 	job := t.Job
-	if job.Yields {
-		job.Yields = false
+	if yielding(job) {
+		job.Since.Reason = uint32(ForDoubt)
 		t.do(Reopen{})
 	}
 	// A job whose inputs are gone can never be cleared, so its recall waits for the operator.
 	gone := Agreed(job) && !job.Alarm && !t.recallable() && t.Trust.NeedsVouching(job) && !Overturned(job)
 	// A job may inherit an alarm while it is replayed. If the replay then differs, only this lets the recall end.
-	replayed := Recalled(job) && checksOf(job).Has(forReplay)
-	if (t.recallable() || gone || replayed) && !job.Doubted && !t.clearedAlready() {
-		job.InputsGone = gone
+	replayed := Recalled(job) && ReviewedFor(job, forReplay)
+	if (t.recallable() || gone || replayed) && !Doubted(job) && !t.clearedAlready() {
+		obstruct(job, InputsGone, gone)
 		t.raise(ForDoubt)
 	}
 }
 
 // DoubtAtLeisure is Doubt for a result whose recall may wait for an idle slot.
 func (t Turn) DoubtAtLeisure() {
-	if !t.Job.Doubted {
-		t.Doubt()
-		t.Job.Yields = t.Job.Doubted
+	if !Doubted(t.Job) {
+		if t.Doubt(); Doubted(t.Job) {
+			t.Job.Since.Reason = uint32(atLeisure)
+		}
 	}
 }
+
+func yielding(job *Job) bool { return Doubted(job) && latestReason(job) == atLeisure }
 
 // Yields reports whether such a recall has yet to begin, and has no other reason.
 func (g Game) Yields() bool {
 	job := g.Job
-	return job.Yields && Recalled(job) && !g.Review().Has(forReplay|ForOutput) && recentDraws(job) == 0 && len(RecentAttempts(job)) == 0
+	return yielding(job) && Recalled(job) && g.review() == ForDoubt && recentDraws(job) == 0 && len(RecentAttempts(job)) == 0
 }
 
 // ReplayIfAlike reports whether all that vouch for an accepted result may err alike. It then has the job wait for a replay.
@@ -48,7 +51,7 @@ func (t Turn) ReplayIfAlike() bool {
 	if !t.tooAlike(slices.DeleteFunc(slices.Clone(job.Attempts), func(a *Attempt) bool { return !HoldsAccepted(job, a) })) || !t.recallable() {
 		return false
 	}
-	if job.NeedsReplay = true; job.Doubted {
+	if requireReplay(job, replayAlike); Doubted(job) {
 		t.Reopen() // it may be blocked
 	}
 	return true
@@ -60,7 +63,7 @@ func (t Turn) VoidReplay(a *Attempt) bool {
 	if !Trusted(a) || program.KindOf(t.Job.Spec) == program.Executable || t.BelievedReplay() != nil || !t.recallable() {
 		return false
 	}
-	t.Job.NeedsReplay = true
+	requireReplay(t.Job, replayTrustInDoubt)
 	t.Reopen()
 	return true
 }
@@ -71,7 +74,7 @@ func (t Turn) Audit(reason Review) {
 	if !t.recallable() || has(job, func(a *Attempt) bool { return t.replays(a) && !failedAsWitness(job, a) }) {
 		return
 	}
-	if checks := checksOf(job); !checks.Has(forReplay) || reason == ForAudit && (!checks.Has(ForAudit) || PhaseOf(job) == Blocked) {
+	if !ReviewedFor(job, forReplay) || reason == ForAudit && (!ReviewedFor(job, ForAudit) || PhaseOf(job) == Blocked) {
 		t.raise(reason)
 	}
 }
@@ -80,10 +83,9 @@ func (t Turn) Audit(reason Review) {
 // A result that an exposed liar vouched for would then pass for a good one, in its own batch and in all
 // that were built on it, and other jobs may wait for a lost output.
 func (t Turn) CancelAudit() {
-	if job := t.Job; checksOf(job).Has(forReplay) && !SeeksOpponent(job) {
-		answerReasons(job, forReplay)
-		job.OpponentFrom = 0 // it may have taken the place of that search
-		if t.Reopen(); t.Review() == 0 {
+	if ReviewedFor(t.Job, ForAudit|ForOwnAudit) {
+		t.dropReasons(forReplay)
+		if t.Reopen(); t.review() == 0 {
 			t.endReview()
 		}
 	}
@@ -99,7 +101,7 @@ func (t Turn) GiveUp(c *ledgerpb.GiveUp) {
 	default:
 		// A job that has been tried so often that it wants a replay anyway is held up by its debts all the same.
 		if wants := t.Wants(); wants.Has(Replay, MemberUnheard) || wants.Has(Replay, NoThirdParty) {
-			job.GivenUp = true
+			obstruct(job, GivenUp, true)
 			t.do(Reconsider{})
 		}
 	}
@@ -107,8 +109,8 @@ func (t Turn) GiveUp(c *ledgerpb.GiveUp) {
 
 // TakeUp has a recall that was given up wait for a replay once more.
 func (t Turn) TakeUp() {
-	if t.Job.GivenUp && UnderReview(t.Job) {
-		t.Job.GivenUp = false
+	if t.Job.Obstacle == GivenUp && UnderReview(t.Job) {
+		obstruct(t.Job, GivenUp, false)
 		t.Reopen()
 	}
 }

@@ -31,20 +31,16 @@ func (t Turn) recheckByRoot() {
 	}
 	switch recheckers := t.recheckers(); {
 	case t.cleared(recheckers):
-		answerReasons(job, ForDoubt)
-		if slices.ContainsFunc(recheckers, func(a *Attempt) bool { return Trusted(a) && a.Id >= job.OpponentFrom }) {
-			answerReasons(job, forReplay)
+		t.dropReasons(ForDoubt)
+		if slices.ContainsFunc(recheckers, Trusted) {
+			t.dropReasons(ForAudit | ForOwnAudit)
 		}
 		t.confirm(recheckers)
-	case job.Doubted && Overturned(job) && !slices.ContainsFunc(recheckers, (*Attempt).GetSameOutput):
+	case Doubted(job) && Overturned(job) && !slices.ContainsFunc(recheckers, RepeatedOutput):
 		t.askForOutput(recheckers) // a trace can go wrong and still end right
 	}
-	t.reviewSearch()
 	if t.outputLost() && (!challenged(job) || Overturned(job)) { // a root that differs is needed as a witness first
 		t.askForOutput(slices.DeleteFunc(slices.Clone(job.Attempts), func(a *Attempt) bool { return !Stands(job, a) || Opposed(job, a) }))
-	}
-	if unasked(job) && t.Remedy().Kind != Replay {
-		dropReplay(job) // it has raised no doubt, so it must not block the batch
 	}
 }
 
@@ -83,7 +79,7 @@ func (g Game) recheckers() (recheckers []*Attempt) {
 func (g Game) cleared(recheckers []*Attempt) bool {
 	job := g.Job
 	// The output follows from the root, so it does not matter which of them delivered it.
-	if Overturned(job) && !slices.ContainsFunc(recheckers, (*Attempt).GetSameOutput) || AwaitsReplay(job) {
+	if Overturned(job) && !slices.ContainsFunc(recheckers, RepeatedOutput) || AwaitsReplay(job) {
 		return false
 	}
 	recheckers = slices.DeleteFunc(slices.Clone(recheckers), func(a *Attempt) bool { return !Trusted(a) && !g.isThirdVoice(a) })
@@ -139,17 +135,17 @@ func (t Turn) redelivered(a *Attempt, f *pb.Finding) {
 	switch same := sameOutput(again, job.Result); {
 	case !Overturned(job) || !slices.Contains(t.recheckers(), a):
 	case Replayed(job) && t.laterLegsDecide(f):
-		if a.SameOutput = true; same { // as far as this leg can tell
+		if a.Output = gaveSame; same { // as far as this leg can tell
 			t.do(FindOutput{})
 		}
 		t.handOn(f, same)
 		return
 	case same:
-		a.SameOutput = true
+		a.Output = gaveSame
 	case !Replayed(job) && t.Host.AnyTrusted(job):
 		// A trace can go wrong and still end right, and this party may have lied further on. An alarm is for good,
 		// so it waits for a trusted replay. If none can be had, settleReview raises it all the same.
-		a.OtherOutput = true
+		a.Output = gaveOther
 	default:
 		t.condemn(anotherOutput)
 	}
@@ -162,6 +158,17 @@ func (t Turn) redelivered(a *Attempt, f *pb.Finding) {
 		a.Error = "its output is not the one that was lost"
 	}
 }
+
+// What an attempt has delivered, if its root is not the accepted one.
+const (
+	gaveSame  = ledgerpb.Output_OUTPUT_SAME
+	gaveOther = ledgerpb.Output_OUTPUT_OTHER
+)
+
+// RepeatedOutput reports whether that was the accepted output.
+func RepeatedOutput(a *Attempt) bool { return a.Output == gaveSame }
+
+func otherOutput(a *Attempt) bool { return a.Output == gaveOther }
 
 // sameOutput compares the packs too. No node reads an output, so colluders could have put the true listing on other bytes.
 func sameOutput(a, b *pb.Result) bool {

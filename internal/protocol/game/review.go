@@ -11,8 +11,8 @@ import (
 // A recall opens an accepted job again, for more runs. The job's result never changes. The recall ends when none of
 // its reasons is left. recheck.go says whose word answers them, and byoutput.go does for a job whose roots cannot be compared.
 
-// A Review is the set of reasons for which a result is recalled.
-type Review uint8
+// A Review is a set of reasons to run a job again that has its outcome. Records hold these numbers.
+type Review uint32
 
 const (
 	// ForDoubt is that somebody who vouched was wrong, or another trace speaks against the result. A third party's word answers it.
@@ -23,73 +23,66 @@ const (
 	ForOwnAudit
 	// ForOpponent is that a refuted attempt lacks one (opponent.go). It ends in the same ways, and gives way to every other reason.
 	ForOpponent
-	// ForOutput is that no node has the output any more, or the next leg needs it. Anybody may deliver it.
+	// ForNextLeg is that the recall of the next leg waits for this one's output, which was let go. Anybody may deliver it.
+	ForNextLeg
+	// ForOutput is the same, or that no node has the output any more. The ledger knows that, so no record holds it.
 	ForOutput
+	// atLeisure stands for [ForDoubt] as a job's latest reason, if that recall may wait for an idle slot.
+	atLeisure
 
 	// A job has one of these at most, since one replay answers them all.
 	forReplay = ForAudit | ForOwnAudit | ForOpponent
+	forCheck  = ForDoubt | forReplay
 )
 
 // Has reports whether any of some reasons is in the set.
 func (r Review) Has(reasons Review) bool { return r&reasons != 0 }
 
-// Review returns the reasons that have yet to be answered.
-func (g Game) Review() Review {
+// ReviewedFor reports whether a job's record has any of some reasons.
+func ReviewedFor(job *Job, reasons Review) bool { return Review(job.Review).Has(reasons) }
+
+// Doubted reports whether it has [ForDoubt].
+func Doubted(job *Job) bool { return ReviewedFor(job, ForDoubt) }
+
+// InQuestion reports whether it has any reason but a missing output.
+func InQuestion(job *Job) bool { return ReviewedFor(job, forCheck) }
+
+// review returns the reasons that have yet to be answered.
+func (g Game) review() Review {
 	if g.outputLost() {
-		return checksOf(g.Job) | ForOutput
+		return Review(g.Job.Review)&forCheck | ForOutput
 	}
-	return checksOf(g.Job)
+	return Review(g.Job.Review) & forCheck
 }
 
 // outputLost reports whether a job's output is lost, and is worth having again.
 func (g Game) outputLost() bool {
-	return (g.Host.Lost(g.Job.Result.GetOutput().GetSha256()) || g.Job.OutputWanted) && !g.Job.Alarm
+	return (g.Host.Lost(g.Job.Result.GetOutput().GetSha256()) || ReviewedFor(g.Job, ForNextLeg)) && !g.Job.Alarm
 }
 
-// Only the next few functions know how the record spells the other reasons.
+// latestReason returns the one since which a job's limits count. It may have been answered.
+func latestReason(job *Job) Review { return Review(job.Since.GetReason()) }
 
-// checksOf returns a job's reasons but for [ForOutput].
-func checksOf(job *Job) (r Review) {
-	switch {
-	case !job.Audited:
-	case !job.AuditUnasked:
-		r = ForAudit
-	case job.OpponentFrom == 0:
-		r = ForOwnAudit
-	default:
-		r = ForOpponent
+// replaceReasons is the only place where a job's reasons change.
+func (t Turn) replaceReasons(these, with Review) {
+	job, sought := t.Job, SeeksOpponent(t.Job)
+	if job.Review = uint32(Review(job.Review)&^these | with); sought != SeeksOpponent(job) {
+		t.do(Tally{WantedOpponents: change(sought, !sought)})
 	}
-	if job.Doubted {
-		r |= ForDoubt
-	}
-	return r
 }
+
+// dropReasons takes some away.
+func (t Turn) dropReasons(reasons Review) { t.replaceReasons(reasons, 0) }
 
 // addReason gives a new reason its own attempts, since what kept earlier runs from ending may have passed.
-func addReason(job *Job, reason Review) {
-	if job.Doubted = job.Doubted || reason == ForDoubt; reason.Has(forReplay) {
-		job.Audited, job.AuditUnasked = true, reason != ForAudit
+func (t Turn) addReason(reason Review) {
+	if reason.Has(forReplay) {
+		t.replaceReasons(forReplay, reason)
+	} else {
+		t.replaceReasons(ForOpponent, reason&^ForOutput) // a liar's verdict must not hold up a check, so it comes afterwards
 	}
-	job.GivenUp, job.Unrepeated = false, false
-	countAfresh(job)
+	countAfresh(t.Job, reason)
 }
-
-// answerReasons takes some away. The record still says whether anybody had asked for the latest replay.
-func answerReasons(job *Job, reasons Review) {
-	job.Doubted, job.Audited = job.Doubted && !reasons.Has(ForDoubt), job.Audited && !reasons.Has(forReplay)
-}
-
-// dropReplay takes away the reason for a replay, and leaves no trace of it.
-func dropReplay(job *Job) { job.Audited, job.AuditUnasked = false, false }
-
-// insist turns whatever a replay was for into a doubt, which nobody can cancel and which does not end by itself.
-func insist(job *Job) { job.Doubted, job.AuditUnasked = true, false }
-
-// unasked reports whether the latest reason for a replay, answered or not, was other than [ForAudit].
-func unasked(job *Job) bool { return job.AuditUnasked }
-
-// lastForOpponent reports whether it was [ForOpponent].
-func lastForOpponent(job *Job) bool { return unasked(job) && job.OpponentFrom != 0 }
 
 // The states of a recall. The last two say how the latest one ended.
 const (
@@ -101,7 +94,7 @@ const (
 
 // raise opens a job's recall for a new reason.
 func (t Turn) raise(reason Review) {
-	addReason(t.Job, reason)
+	t.addReason(reason)
 	t.Reopen()
 }
 
@@ -115,7 +108,9 @@ func (t Turn) Reopen() {
 			t.demote(a)
 		}
 	}
-	job.NeedsReplay = job.NeedsReplay || t.Trust.BadlyFinished(job)
+	if t.Trust.BadlyFinished(job) {
+		requireReplay(job, replayTrustInDoubt)
+	}
 	if t.FollowOwners(); !UnderReview(job) {
 		t.do(Tally{Recalls: +1})
 	}
@@ -152,14 +147,13 @@ func change(was, is bool) int8 {
 
 // pending returns what readers need to know of a recall that has not ended, or nil.
 func (g Game) pending() *ledgerpb.PendingRecall {
-	job, checks := g.Job, checksOf(g.Job)
+	job := g.Job
 	if !UnderReview(job) {
 		return nil
 	}
 	return &ledgerpb.PendingRecall{
-		Blocked: !Recalled(job), Checking: checks != 0, Replay: g.Remedy().Kind == Replay, OnlyAudited: checks != 0 && !checks.Has(ForDoubt),
-		InputsGone: job.InputsGone, GivenUp: job.GivenUp, Unrepeated: job.Unrepeated, Yields: g.Yields(),
-		LegOf: job.LegOf, AwaitsStart: g.awaitsStart(),
+		Blocked: !Recalled(job), Checking: InQuestion(job), Replay: g.Remedy().Kind == Replay, OnlyAudited: InQuestion(job) && !Doubted(job),
+		Obstacle: job.Obstacle, Yields: g.Yields(), LegOf: job.LegOf, AwaitsStart: g.awaitsStart(),
 	}
 }
 
@@ -167,28 +161,31 @@ func (g Game) pending() *ledgerpb.PendingRecall {
 func (t Turn) Stale(was *ledgerpb.PendingRecall) bool {
 	remedy := t.Remedy()
 	return was.Blocked != (remedy.Kind == Block) || was.Replay != (remedy.Kind == Replay) || was.AwaitsStart != t.awaitsStart() || t.believedAgain() ||
-		was.InputsGone && t.recallable()
+		was.Obstacle == InputsGone && t.recallable()
 }
 
 // unblocked reports whether a job's own record has changed so that it need not be Blocked, or now lacks only its start.
 func (t Turn) unblocked() bool {
-	return t.Job.Recall == recallBlocked && (t.Remedy().Kind != Block || t.awaitsStart() && !t.legBefore().Job.OutputWanted)
+	return t.Job.Recall == recallBlocked && (t.Remedy().Kind != Block || t.awaitsStart() && !ReviewedFor(t.legBefore().Job, ForNextLeg))
 }
 
 // settleReview is for a job that is Reviewing, however it is judged.
 func (t Turn) settleReview() {
 	job := t.Job
 	if t.believedAgain() {
-		answerReasons(job, ForDoubt)
+		t.dropReasons(ForDoubt)
 	}
 	if byOutput(job) {
 		t.recheckByOutput()
 	} else {
 		t.recheckByRoot()
 	}
+	if t.settleSearch(); ReviewedFor(job, ForOwnAudit|ForOpponent) && t.Remedy().Kind != Replay {
+		t.dropReasons(ForOwnAudit | ForOpponent) // nobody has asked, so it must not block the batch
+	}
 	switch {
-	case t.Review() == 0:
-		job.Unrepeated = false
+	case t.review() == 0:
+		obstruct(job, Unrepeated, false)
 		t.endReview()
 	case t.mayYetEnd():
 		t.setRecall(recallOpen)
@@ -204,25 +201,25 @@ func (t Turn) settleReview() {
 }
 
 // believedAgain reports whether the operator has answered the doubts on which a recall that cannot be run rests.
-func (g Game) believedAgain() bool { return g.Job.InputsGone && !g.Trust.NeedsVouching(g.Job) }
+func (g Game) believedAgain() bool {
+	return g.Job.Obstacle == InputsGone && !g.Trust.NeedsVouching(g.Job)
+}
 
 // mayYetEnd reports whether another run could help a recall, or something is under way that could.
 func (g Game) mayYetEnd() bool {
-	job := g.Job
-	underWay := ExpectedRuns(job) > 0 || busy(job)
-	if byOutput(job) {
-		underWay = !Idle(job) && !job.Unrepeated
-	}
-	return g.Remedy().Kind != Block || underWay && !g.Host.Parked(job.Spec)
+	return g.Remedy().Kind != Block || moving(g.Job) && g.Job.Obstacle != Unrepeated && !g.Host.Parked(g.Job.Spec)
 }
+
+// moving reports whether a job waits for a run or an answer that is not late.
+func moving(job *Job) bool { return ExpectedRuns(job) > 0 || busy(job) }
 
 // unsupported returns the reason for an alarm on a doubted result that no more runs can help, or "".
 // Its output may still be right, but no run that stands supports it.
 func (g Game) unsupported() string {
 	switch job := g.Job; {
-	case !job.Doubted:
+	case !Doubted(job):
 	case byOutput(job):
-		if job.Unrepeated && Overturned(job) { // by the referee of its own time
+		if job.Obstacle == Unrepeated && Overturned(job) { // by the referee of its own time
 			return "the referee refuted its root before an upgrade, and no run since has given its output"
 		}
 	case contradicted(job):
@@ -235,7 +232,6 @@ func (g Game) unsupported() string {
 
 func (t Turn) endReview() {
 	job := t.Job
-	job.Yields = false
 	switch t.callOff(); {
 	case job.OverturnedMs != 0:
 		t.setRecall(recallRefuted)
@@ -252,7 +248,7 @@ func (t Turn) condemn(reason string) {
 	job := t.Job
 	t.overturn()
 	t.pay(t.recheckers())
-	answerReasons(job, ForDoubt|forReplay)
+	t.dropReasons(forCheck)
 	if t.do(Reconsider{}); Unsure(job) {
 		reason += "; nobody is blamed, since the job may have no one right result: " + job.Unsure
 	}

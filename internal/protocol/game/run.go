@@ -96,8 +96,9 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 	// colluders could first spend two roots that cost nothing, to learn whether a lie is safe.
 	holders, share := Count(job.Attempts, CommitmentOf(c).heldBy), t.options().GetTrustedShare()
 	if holders == 1 && t.Clerk.Chance().Float64() < share {
-		// No stop may call that replay off, if other jobs are accepted without one. It could expose their liars.
-		job.NeedsReplay, job.StoodIn = true, job.StoodIn || share < 1
+		if requireReplay(job, replayRequested); share < 1 {
+			requireReplay(job, replayStoodIn) // no stop may call it off, since it could expose the liars of jobs that had none
+		}
 	}
 	a.EndedMs, a.CommittedAt, a.TraceMib = now.WallMs, now.Moment(), c.TraceMib
 	a.RunUs = min(c.RunUs, uint64(HeldMs(job, a)+1)*1000*sideBySide(a)) // no claim can stretch a timeout

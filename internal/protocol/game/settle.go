@@ -35,8 +35,10 @@ func (t Turn) settleByRoot() {
 			t.askForOutput(vouchers)
 		}
 	}
-	if t.settleSearch(); Recalled(job) {
+	if Recalled(job) {
 		t.settleReview()
+	} else if t.settleSearch() {
+		t.stopNeedlessRuns()
 	}
 	// Disputes go on after acceptance, to name those who were only refuted.
 	if job.Result == nil || Agreed(job) {
@@ -47,7 +49,7 @@ func (t Turn) settleByRoot() {
 	switch t.dropStates(); {
 	case Undecided(job):
 		t.callWitness(t.witness())
-	case !Quiet(job) || job.WantsOpponent || len(t.stillChecked()) > 0:
+	case !Quiet(job) || SeeksOpponent(job) || len(t.stillChecked()) > 0:
 	case t.nameAbsent() || t.seekOpponent():
 	case Idle(job):
 		t.finishSettling()
@@ -62,9 +64,9 @@ func (g Game) deadEnd() string {
 		return "the job was cancelled"
 	case job.Alarm && job.Spec.Leg != nil:
 		return "it was given up, because it went on from a result that is wrong"
-	case job.StartOlder:
+	case job.Obstacle == olderStart:
 		return "its earlier legs ran before an upgrade, so it must start again"
-	case job.GivenUp:
+	case job.Obstacle == GivenUp:
 		return "a worker that was given the job has not been heard, and no trusted worker could run it instead"
 	case replay != nil:
 		return "two parties and a trusted replay could not finish it: " + replay.Error
@@ -82,12 +84,16 @@ func (g Game) deadEnd() string {
 func (t Turn) believedAgreement() []*Attempt {
 	job := t.Job
 	// Marks are read afresh until a replay has begun. Otherwise two marked workers could queue any number of replays before the first had ended.
-	job.NeedsReplay, job.AllMarked = job.NeedsReplay || job.AllMarked && Replaying(job), false
+	if AwaitsUnmarked(job) {
+		if job.Replay = noReplay; Replaying(job) {
+			requireReplay(job, replayAlike)
+		}
+	}
 	switch vouchers := t.Agreement(); {
 	case t.Trust.MayErrAlike(job, vouchers):
-		job.NeedsReplay = true
+		requireReplay(job, replayAlike)
 	case t.Trust.AllMarked(job, vouchers):
-		job.AllMarked = true
+		requireReplay(job, replayMarked)
 	default:
 		return vouchers
 	}
@@ -176,7 +182,7 @@ func (t Turn) stopNeedlessRuns() {
 	}
 	for _, a := range job.Attempts {
 		checking := slices.ContainsFunc(checks, func(c Debt) bool { return c.Attempt == a || Trusted(a) })
-		if Granted(a) && !checking && !(job.WantsOpponent && Trusted(a)) && !t.stopEndless(a) {
+		if Granted(a) && !checking && !(SeeksOpponent(job) && Trusted(a)) && !t.stopEndless(a) {
 			t.takeBack(a, cancelled)
 		} else if a.Purpose == Delivering || a.Purpose == Opening {
 			t.withdraw(a)
@@ -196,7 +202,7 @@ func (g Game) stillChecked() []Debt {
 func (t Turn) settleUnended() {
 	job := t.Job
 	t.stopNeedlessRuns()
-	if !slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks != 0 }) && !job.StoodIn && job.OpponentFrom == 0 {
+	if !slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks != 0 }) && !StoodIn(job) && !searched(job) {
 		return // no root was a gamble
 	}
 	t.openDisputes()
@@ -220,7 +226,9 @@ func (t Turn) settleUnended() {
 // forgoChecks is for a job whose checks can no longer be made. If it has ended with no root and is owed one, the report
 // must ask for an audit instead.
 func forgoChecks(job *Job) {
-	job.GivenUp = job.GivenUp || job.Result != nil && !Agreed(job) && len(Debts(job)) > 0
+	if job.Result != nil && !Agreed(job) && len(Debts(job)) > 0 {
+		obstruct(job, GivenUp, true)
+	}
 }
 
 // finishSettling draws the last conclusions from a job's traces, and lets them go.

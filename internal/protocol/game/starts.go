@@ -55,7 +55,7 @@ func (t Turn) freeStart() {
 	if leg.StartFreed || !content.IsBlob(StartOf(leg)) && leg.Restarted == nil {
 		return
 	}
-	if leg.Pruned || leg.Restarted != nil || IsEarlierLeg(leg) && (leg.Spec.Leg.Number-1)%spacing(t.latestLeg().Job.Spec.Leg.Number) != 0 {
+	if Pruned(leg) || leg.Restarted != nil || IsEarlierLeg(leg) && (leg.Spec.Leg.Number-1)%spacing(t.latestLeg().Job.Spec.Leg.Number) != 0 {
 		t.releaseStart()
 	}
 }
@@ -87,26 +87,27 @@ func (t Turn) askForStart() {
 	if !t.Job.StartFreed {
 		return
 	}
-	before := t.legBefore()
-	if wanted := t.awaitsStart(); before.Job.OutputWanted != wanted {
-		if before.Job.OutputWanted = wanted; wanted {
-			before.do(Reopen{})
-			before.raise(ForOutput)
-		} else {
-			before.revisit()
-		}
+	switch before, wanted := t.legBefore(), t.awaitsStart(); {
+	case wanted == ReviewedFor(before.Job, ForNextLeg):
+	case wanted:
+		before.do(Reopen{})
+		before.raise(ForNextLeg)
+	default:
+		before.dropReasons(ForNextLeg)
+		before.revisit()
 	}
 }
 
 // restoreStart is for a leg whose output has been delivered again.
 func (t Turn) restoreStart(f *pb.Finding) {
-	if !t.Job.OutputWanted {
+	if !ReviewedFor(t.Job, ForNextLeg) {
 		return
 	}
 	next := t.nextLeg()
 	leg := next.Job
-	t.Job.OutputWanted, leg.StartFreed = false, false
-	if leg.Restarted = nil; leg.Astray || hasStaleStart(leg) || !bytes.Equal(f.Output.Sha256, leg.Spec.Leg.Start.Sha256) {
+	t.dropReasons(ForNextLeg)
+	leg.StartFreed = false
+	if leg.Restarted = nil; Astray(leg) || hasStaleStart(leg) || !bytes.Equal(f.Output.Sha256, leg.Spec.Leg.Start.Sha256) {
 		leg.Restarted = trace.NextLeg(t.Job.Spec, leg.Spec.Steps, f.Output, f.PausedState).Leg
 	}
 	next.do(UseBlob{Content: StartOf(leg)})

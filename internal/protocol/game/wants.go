@@ -61,7 +61,7 @@ func (g Game) Wants() Wants {
 	}
 	switch {
 	case Replaying(job):
-	case job.WantsOpponent:
+	case SeeksOpponent(job) && !Recalled(job):
 		ws = append(ws, g.replay(Spare, OpponentLacking))
 	case ws.Replay().Class == 0 && (Undecided(job) || checked): // a replay is safe at any time
 		ws = append(ws, g.replay(Optional, SavesTime))
@@ -99,7 +99,7 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	case AwaitsReplay(job) && Replaying(job):
 		return ws
 	case AwaitsReplay(job):
-		return append(ws, g.replay(Due, ReplayRequired))
+		return append(ws, g.replay(Due, whyReplay[job.Replay]))
 	}
 	vouchers := g.vouchers()
 	lacking, enough := g.runsToAgree(vouchers)
@@ -179,7 +179,7 @@ func (g Game) Checkable() []*Attempt {
 // appendToRecheck is for a job whose recall is open. It has one run at a time.
 func (g Game) appendToRecheck(ws Wants) Wants {
 	job := g.Job
-	if ExpectedRuns(job) == 0 && !busy(job) {
+	if !moving(job) {
 		remedy := g.Remedy()
 		switch ws = append(ws, remedy); {
 		case remedy.Class == Patient:
@@ -212,7 +212,7 @@ func (g Game) Remedy() Want {
 }
 
 func (g Game) remedyOnceStarted() Want {
-	job, review := g.Job, g.Review()
+	job, review := g.Job, g.review()
 	lost := review.Has(ForOutput)
 	replayOrElse := func(class Class, why, block Reason) Want {
 		if !mayReplay(job) {
@@ -221,15 +221,15 @@ func (g Game) remedyOnceStarted() Want {
 		return g.replay(class, why)
 	}
 	switch {
-	case job.InputsGone:
+	case job.Obstacle == InputsGone:
 		return g.block(InputsDropped)
 	case g.Host.Parked(job.Spec):
 		return g.block(InputLost)
-	case byOutput(job) && job.Unrepeated:
+	case job.Obstacle == Unrepeated:
 		return g.block(NotRepeated)
 	case Exhausted(job):
 		return g.block(OutOfTries)
-	case byOutput(job) && (lost || Overturned(job) || job.Astray || job.ReplayDiffered):
+	case byOutput(job) && (lost || Overturned(job) || Astray(job) || job.ReplayDiffered):
 		return replayOrElse(Due, JudgedByOutput, OutOfTries)
 	case byOutput(job): // one conviction can recall thousands
 		return replayOrElse(Spare, JudgedByOutput, OutOfTries)
@@ -241,17 +241,17 @@ func (g Game) remedyOnceStarted() Want {
 		return g.replay(Due, Audit)
 	// One bad machine has hundreds of results recalled. So trusted workers replace a missing third party only when they have nothing else to do.
 	case !g.AnyThirdParty() && !lost && !g.pressing():
-		if job.GivenUp || !g.Host.AnyTrusted(job) {
+		if job.Obstacle == GivenUp || !g.Host.AnyTrusted(job) {
 			return g.block(NobodyCanCheck)
 		}
 		return replayOrElse(Spare, NoThirdParty, NobodyCanCheck)
 	case len(Unheard(job)) > 0:
-		if job.GivenUp {
+		if job.Obstacle == GivenUp {
 			return g.block(MemberUnheard)
 		}
 		return replayOrElse(Patient, MemberUnheard, MemberUnheard)
 	case AwaitsReplay(job):
-		return replayOrElse(Due, ReplayRequired, OutOfTries)
+		return replayOrElse(Due, whyReplay[job.Replay], OutOfTries)
 	case muchTried(job):
 		return replayOrElse(Due, MuchTried, OutOfTries)
 	case !g.anyNewParty():
@@ -304,7 +304,7 @@ func stonewalled(job *Job) bool {
 func (g Game) run(checks bool) Want {
 	w := Want{Kind: Check, Who: ToBeDrawn, Class: Due, Why: Unchecked, Count: 1, SinceMs: latestMoveMs(g.Job)}
 	switch {
-	case Agreed(g.Job) && g.Job.Doubted:
+	case Agreed(g.Job) && Doubted(g.Job):
 		w.Kind, w.Why = Recheck, InDoubt
 	case Agreed(g.Job):
 		w.Kind, w.Why = Recheck, OutputLost

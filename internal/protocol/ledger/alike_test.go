@@ -221,7 +221,7 @@ func TestASilentLiarInAnExecutableHasItsOlderResultsRecalled(t *testing.T) {
 	y.pass(25 * time.Hour)
 	y.Cast(y.Horizon(), Player{Kind: Mute, Step: 20})
 	job := y.finish(y.open(nil, AsExecutable(Spec(Lasting, 2, 70), nearBound, 70)), eve, north)
-	if job.Attempts[0].Verdict != 0 || !y.job(1).Doubted {
+	if job.Attempts[0].Verdict != 0 || !game.Doubted(y.job(1)) {
 		t.Error(Describe(job), Describe(y.job(1)))
 	}
 }

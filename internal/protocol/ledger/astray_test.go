@@ -61,7 +61,7 @@ func TestAFalseLegThatDoesTheOutputNoHarmBringsNoAlarm(t *testing.T) {
 		y := newYard(t)
 		pool := y.threeLegs(Failing, startBytes, colluder) // it fails in the same step from any state
 		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{1}})
-		if y.drain(pool); !y.job(1).Astray {
+		if y.drain(pool); !game.Astray(y.job(1)) {
 			t.Error("the first leg has ended in the true state:", Describe(y.job(1)))
 		}
 		y.wantSettled(false)
@@ -74,7 +74,7 @@ func TestAReplayFromAFalseStartBearsNothingOut(t *testing.T) {
 	for _, index := range []uint32{0, 1} { // the last leg, and then the false one
 		y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{index}})
 		y.finish(y.Job(ledger.JobID{Batch: 1, Index: index}), pool)
-		if last := y.job(1); report.Replayed(y.Store, last) != (index == 0) || last.Astray != (index == 1) {
+		if last := y.job(1); report.Replayed(y.Store, last) != (index == 0) || game.Astray(last) != (index == 1) {
 			t.Fatal("after the replay at index", index, Describe(last))
 		}
 	}

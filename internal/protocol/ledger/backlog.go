@@ -134,7 +134,9 @@ func (l *Ledger) dueBacklog(r Reader) *ledgerpb.Backlog {
 	hasWork := func(b *Batch) bool { return Starting(b.Batch) || b.OpenRecalls > 0 } // one that is paused has none
 	anyWork := sync.OnceValue(func() bool { return slices.ContainsFunc(l.inOrder, hasWork) })
 	full := sync.OnceValue(func() bool { return manyRecalls(r, func(*ledgerpb.PendingRecall) bool { return true }) })
-	fullOfRuns := sync.OnceValue(func() bool { return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return !p.InputsGone }) })
+	fullOfRuns := sync.OnceValue(func() bool {
+		return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return p.Obstacle != game.InputsGone })
+	})
 	fullOfTonight := sync.OnceValue(func() bool { return manyRecalls(r, func(p *ledgerpb.PendingRecall) bool { return !p.Yields }) })
 	for _, b := range l.counters.Backlogs {
 		due := l.ClockMs() >= b.YieldsUntilMs || !b.Provisional && !anyWork()
@@ -157,7 +159,7 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 	n := 0
 	for _, recall := range ReadPendingRecalls(r, 0) {
 		// Audits have their own limit, and can take days. What an upgrade has blocked stays so, and must not stop later recalls.
-		if counts(recall) && !recall.OnlyAudited && !recall.Unrepeated {
+		if counts(recall) && !recall.OnlyAudited && recall.Obstacle != game.Unrepeated {
 			if n++; n >= recalledAtOnce {
 				return true
 			}

@@ -152,7 +152,7 @@ func TestATrustedRunOfACancelledJobNeedOnlyBearOutWhatWasSigned(t *testing.T) {
 		closing := l.Leave(replay, c.replayed)
 		closing.Reason = ledgerpb.Close_REASON_LATE
 		stopped := game.HasCheckedEnough(job, replay.Attempt, closing.Prefix.Outline)
-		if l.do(closing); stopped != c.enough || (l.Job(theJob) == nil) != c.enough || l.Needs(job).Replay == c.enough || job.GivenUp {
+		if l.do(closing); stopped != c.enough || (l.Job(theJob) == nil) != c.enough || l.Needs(job).Replay == c.enough || job.Obstacle == game.GivenUp {
 			t.Error(name, stopped, Describe(job))
 		}
 	}

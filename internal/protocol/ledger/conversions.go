@@ -19,6 +19,7 @@ var conversions = []struct {
 	isFor   func(from format.Numbers) bool
 	convert func(*upgrade)
 }{
+	{func(from format.Numbers) bool { return from.Data < 7 }, mergeFlags}, // first, since the others ask the game about a job
 	{func(from format.Numbers) bool { return from.Commitment < 7 }, fillInWhatTheFirstReleaseLacked},
 	{func(from format.Numbers) bool { return from.Commitment < format.OwnJailSince }, recordRules},
 	{func(from format.Numbers) bool { return format.Evidence.In(from) != format.Evidence.Version }, recordEvidenceFormat},
@@ -28,6 +29,17 @@ var conversions = []struct {
 	{func(from format.Numbers) bool { return from.Data < 6 }, recordWhoWasFoundWrong},
 	{func(from format.Numbers) bool { return from.Data < 6 }, markEarlierEvidence},
 	{func(from format.Numbers) bool { return from.Data < 6 }, markPrunedJobs},
+}
+
+// mergeFlags leaves the list of pending recalls alone. Every job of those releases is older, so [finishUpgrade] lists each afresh.
+func mergeFlags(u *upgrade) {
+	convertEach(u, jobs, func(w Writer, _ key, job *ledgerpb.Job) {
+		if game.MergeFlags(job) {
+			b := ReadBatchByID(w, job.Batch)
+			b.WantedOpponents++
+			put(w, batches.key().u32(b.Id), b)
+		}
+	})
 }
 
 // fillInWhatTheFirstReleaseLacked takes for each new field the value with which recalls reach furthest.
@@ -136,7 +148,7 @@ func recordWhoTookTheSteps(u *upgrade) {
 				}
 				game.NoteInheritance(job, a, own)
 			}
-			if !a.Listed && (game.Trusted(a) || a.Owner == game.FormerReferee) && (a.SameOutput || slices.Contains(game.TakersOfResult(job), a)) {
+			if !a.Listed && (game.Trusted(a) || a.Owner == game.FormerReferee) && (game.RepeatedOutput(a) || slices.Contains(game.TakersOfResult(job), a)) {
 				worker := ReadWorker(w, a.Worker)
 				listForWorker(worker, Held{a, job}, nil, a.EndedMs, now)
 				put(w, workers.key().u32(worker.Id), worker)

@@ -60,7 +60,7 @@ func (l *Ledger) line(job *ledgerpb.Job, checked *ledgerpb.Attempt, r *Ranking) 
 		bar(checked.Party)
 	} else {
 		for _, a := range job.Attempts { // no other party can be barred
-			if bar(a.Party); job.Doubted {
+			if bar(a.Party); game.Doubted(job) {
 				bar(a.VouchedAs)
 				bar(l.Owner(l.Worker(a.Worker).Owner).Party)
 			}

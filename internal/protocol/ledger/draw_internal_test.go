@@ -95,7 +95,7 @@ func TestEveryLotFallsWhereItWouldOnAPlainLine(t *testing.T) {
 					a.Owner, a.Party, a.Worker = game.Referee, game.Referee, 1
 				}
 				if job.Result != nil && r.IntN(2) == 0 {
-					job.Doubted, a.VouchedAs = true, anyParty()
+					job.Review, a.VouchedAs = uint32(game.ForDoubt), anyParty()
 				}
 				job.Attempts = append(job.Attempts, a)
 			}

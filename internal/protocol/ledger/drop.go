@@ -20,7 +20,7 @@ const prunedPerEntry = 256
 
 // InputsKept reports whether a job can still be run from its first step. The start of a later leg can be computed again.
 func InputsKept(r Reader, job *ledgerpb.Job) bool {
-	return !job.Pruned || !slices.ContainsFunc(game.Needs(job), func(c *pb.Content) bool { return ReadBlob(r, c.Sha256) == nil })
+	return !game.Pruned(job) || !slices.ContainsFunc(game.Needs(job), func(c *pb.Content) bool { return ReadBlob(r, c.Sha256) == nil })
 }
 
 // Checkable reports whether a new run of a job could also be judged. Without the outlines, the referee could
@@ -196,7 +196,7 @@ func markPrunedJobs(u *upgrade) {
 		if b.GetId() != job.Batch {
 			b = ReadBatchByID(w, job.Batch)
 		}
-		if job.Pruned || RunOf(job).Index >= b.GetPrunedInputs() {
+		if game.Pruned(job) || RunOf(job).Index >= b.GetPrunedInputs() {
 			return
 		}
 		game.Prune(job)

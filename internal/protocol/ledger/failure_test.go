@@ -137,7 +137,7 @@ func TestARootThatIsRefutedOnEveryMachineEndsTheJobAndSmearsNobody(t *testing.T)
 		id := ledger.JobID{Batch: 1}
 		y.Do(y.Grant(id, 0))
 		job := y.finish(y.finish(y.Job(id), north, south), east)
-		if job.Result != nil || !job.NeedsReplay {
+		if job.Result != nil || !game.NeedsReplay(job) {
 			t.Fatal(Describe(job))
 		}
 		y.finish(job, pool)

@@ -248,7 +248,7 @@ func TestAStopForgetsNoReplayThatTheTrustedShareHasPicked(t *testing.T) {
 	eve, mal := y.join("eve", "e", colluder), y.join("mal", "m", colluder)
 	var won, picked *ledgerpb.Job
 	for seed := uint16(0); won == nil || picked == nil; seed++ {
-		if job := y.finish(y.finish(y.open(&pb.BatchOptions{TrustedShare: 0.5}, Spec(Lasting, seed, 400)), eve), mal); job.NeedsReplay {
+		if job := y.finish(y.finish(y.open(&pb.BatchOptions{TrustedShare: 0.5}, Spec(Lasting, seed, 400)), eve), mal); game.NeedsReplay(job) {
 			picked = job
 			y.do(&ledgerpb.Stop{Batch: job.Batch, Recalls: true})
 		} else if game.Agreed(job) {

@@ -181,12 +181,12 @@ func TestColludersCannotLearnThatALieWillEscapeTheTrustedShare(t *testing.T) {
 	lies, picked := 0, 0
 	for i := range jobs {
 		job := y.open(&pb.BatchOptions{TrustedShare: share}, Spec(Lasting, uint16(i), 400))
-		if y.finish(y.finish(job, pawns[0]), pawns[1]); job.NeedsReplay {
+		if y.finish(y.finish(job, pawns[0]), pawns[1]); game.NeedsReplay(job) {
 			continue
 		}
 		y.finish(job, eve)
 		y.Do(y.Run(y.give(job, mal)))
-		if lies++; job.NeedsReplay {
+		if lies++; game.NeedsReplay(job) {
 			picked++
 		}
 	}

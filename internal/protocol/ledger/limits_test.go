@@ -102,7 +102,7 @@ func TestAWorkerHearsOfEachChangeToItsQueueWithUrgentRunsFirst(t *testing.T) {
 func TestOnlyTheSecondRootDrawsForATrustedReplay(t *testing.T) {
 	y := newYard(t)
 	y.do(Stage("night", &pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 0, 20)))
-	if job := y.again(1, y.join("north", "n", truthful)); job.NeedsReplay {
+	if job := y.again(1, y.join("north", "n", truthful)); game.NeedsReplay(job) {
 		t.Error("the second worker could learn of the draw, and be honest only then")
 	}
 }

@@ -115,7 +115,7 @@ func TestARecallOnlyPutsOffTheNamingOfALiar(t *testing.T) {
 	job := q.wiped(eve)
 	east, west := q.join("east", "e2", truthful), q.join("west", "w", truthful)
 	q.Cast(q.Horizon(), Player{Kind: Flip, Step: 200})
-	if q.finish(q.finish(q.executable(), q.south, east), west); !job.Doubted {
+	if q.finish(q.finish(q.executable(), q.south, east), west); !game.Doubted(job) {
 		t.Fatal(Describe(job))
 	}
 	if q.drain(east, q.pool); eve.Faults != 1 || !q.allClear() {

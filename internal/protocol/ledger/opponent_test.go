@@ -72,7 +72,7 @@ func TestALiarGetsOnlyOneNewOpponent(t *testing.T) {
 func TestAnOpponentThatFlipsABitRefutesNoTrueResult(t *testing.T) {
 	s := newStandoff(t)
 	s.Cast(s.Horizon(), Player{Kind: Flip, Step: 100})
-	if s.lead(20*time.Minute, s.ram, s.pool); s.pool.Faults != 1 || !s.job(1).Doubted { // the result rests on its earlier replay
+	if s.lead(20*time.Minute, s.ram, s.pool); s.pool.Faults != 1 || !game.Doubted(s.job(1)) { // the result rests on its earlier replay
 		t.Error(Describe(s.job(1)))
 	}
 	if s.lead(20*time.Minute, s.ram, s.join(game.Referee, "second", truthful)); s.job(1).Alarm || s.job(1).OverturnedMs != 0 || s.Job(monday) != nil {

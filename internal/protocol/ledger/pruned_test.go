@@ -190,7 +190,7 @@ func TestEveryRecallOfADroppedRunInLegsEndsAndLeavesNoStart(t *testing.T) {
 		}
 		if len(maps.Collect(ledger.ReadPendingRecalls(y.Store, 1)))+len(slices.Collect(ledger.ReadBlobs(y.Store))) > 0 || y.job(1).Alarm != (seed%2 == 1) {
 			for _, leg := range ledger.ReadLegs(y.Store, y.job(1)) {
-				t.Error("seed", seed, Describe(leg), leg.StartFreed, leg.OutputWanted)
+				t.Error("seed", seed, Describe(leg), leg.StartFreed, game.ReviewedFor(leg, game.ForNextLeg))
 			}
 		}
 	}
@@ -292,7 +292,7 @@ func TestAnUpgradeHoldsWhatWasBuiltOnAConvictsDroppedLie(t *testing.T) {
 			}
 		})
 		amend(m.Store, 'j', func(job *ledgerpb.Job) {
-			if job.Pruned, job.OutlinesGone = false, false; ledger.IDOf(job) == ledger.IDOf(later) {
+			if job.Inputs, job.OutlinesGone = 0, false; ledger.IDOf(job) == ledger.IDOf(later) {
 				job.Attempts = append(job.Attempts, &ledgerpb.Attempt{
 					Id: m.Horizon(), Worker: eve.Id, State: ledger.TimedOut, Released: true,
 					Refuted: &pb.Steps{First: 150, Last: 150}, Verdict: 1, VerdictKind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP,

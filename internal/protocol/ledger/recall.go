@@ -70,7 +70,7 @@ func (t *tx) giveUp(c *ledgerpb.GiveUp) {
 // ReadGivenUp returns the recalls, and the searches for an opponent, whose wait for a trusted worker was given up.
 func ReadGivenUp(r Reader) (ids []JobID) {
 	for id, recall := range ReadPendingRecalls(r, 0) {
-		if recall.GivenUp {
+		if recall.Obstacle == game.GivenUp {
 			ids = append(ids, id)
 		}
 	}

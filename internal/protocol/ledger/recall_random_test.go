@@ -68,7 +68,7 @@ func (m *muddle) check() {
 	for _, id := range muddled {
 		job, listed := m.job(id.Batch), length(ledger.ReadPendingRecalls(m.Store, id.Batch)) == 1
 		switch pending := game.Recalled(job) || job.Recall == pb.Recall_RECALL_BLOCKED; {
-		case pending != listed || pending != (job.Doubted || job.Audited):
+		case pending != listed || pending != game.InQuestion(job):
 			m.t.Fatalf("its state, its reasons and the index disagree: %v", job)
 		case m.told[id] != m.Needs(job):
 			m.t.Fatalf("it needs %+v, and the scheduler thinks %+v: %s", m.Needs(job), m.told[id], Describe(job))

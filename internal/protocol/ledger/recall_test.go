@@ -55,7 +55,7 @@ func (y *yard) job(batch uint32) *ledgerpb.Job {
 // replayForAlarm makes the trusted replay that an alarm waits for. A party must have refuted the job's root, and given another output.
 func (y *yard) replayForAlarm(job *ledgerpb.Job, pool *ledger.Worker) *ledgerpb.Job {
 	y.t.Helper()
-	if job.OverturnedMs == 0 || !slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetOtherOutput) || !y.Needs(job).Replay {
+	if job.OverturnedMs == 0 || !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Output == ledgerpb.Output_OUTPUT_OTHER }) || !y.Needs(job).Replay {
 		y.t.Fatal("no alarm waits for a replay:", Describe(job))
 	}
 	return y.again(job.Batch, pool)

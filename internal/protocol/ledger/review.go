@@ -1,6 +1,9 @@
 package ledger
 
-import ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+import (
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
 
 // What a recall lacks depends on facts outside its job, and a blocked one is not even in memory. So when such a fact
 // changes, all pending recalls are read again. A storm has thousands of convictions and tens of thousands of
@@ -36,7 +39,7 @@ func (t *tx) restOn(job *ledgerpb.Job) {
 	if r := t.counters.RecallsRestOn; r != nil {
 		r.Parties = max(r.Parties, uint32(2*len(job.Attempts)+1)) // an attempt bars the party that it was made for, and its owner's present one
 		r.StandIns = r.StandIns || !t.GameOf(job).AnyThirdParty()
-		r.Inputs = r.Inputs || job.InputsGone || job.StartFreed || t.Parked(job.Spec)
+		r.Inputs = r.Inputs || job.Obstacle == game.InputsGone || job.StartFreed || t.Parked(job.Spec)
 	}
 }
 

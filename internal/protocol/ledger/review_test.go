@@ -73,7 +73,7 @@ func TestARecallIsNotBlockedForALateReplayThatIsCalledOff(t *testing.T) {
 	p.catchBonnie()
 	job := p.Job(ledger.JobID{Batch: 1})
 	p.do(&ledgerpb.Miss{Attempt: p.give(job, p.pool).Id})
-	if p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(job.Attempts))}); !job.GivenUp || p.Wants(job).Runs() != 1 {
+	if p.do(&ledgerpb.GiveUp{Batch: 1, After: uint32(len(job.Attempts))}); job.Obstacle != game.GivenUp || p.Wants(job).Runs() != 1 {
 		t.Error(Describe(job))
 	}
 }

@@ -244,7 +244,7 @@ func (e *echo) wantNoYes() {
 	e.t.Helper()
 	job, b := e.yard.job(1), ledger.ReadBatchByID(e.Store, 1)
 	wrong := game.Agreed(job) && bytes.Equal(job.Result.Root, job.Attempts[0].Root)
-	if r := report.Gather(e.Store, b); wrong && !job.Doubted && !job.Alarm && r.Doubtful == 0 {
+	if r := report.Gather(e.Store, b); wrong && !game.Doubted(job) && !job.Alarm && r.Doubtful == 0 {
 		e.t.Fatalf("broken: the report has no doubt of %s", Describe(job))
 	}
 }
@@ -254,7 +254,7 @@ func TestOnlyTheMachinesThatTookTheWrongStepOfAResultAreNamed(t *testing.T) {
 		t.Run(part.name, func(t *testing.T) {
 			e := newEcho(t, part.owner, false)
 			e.play(part.before, part.after, theEnd)
-			if !game.Agreed(e.job) || e.job.Doubted {
+			if !game.Agreed(e.job) || game.Doubted(e.job) {
 				t.Fatal("the wrong output has not passed:", Describe(e.job))
 			}
 			e.measure(e.culprit, pb.Action_ACTION_QUARANTINE)

@@ -187,7 +187,7 @@ func (c *relay) visit(eventsLeft int) {
 	legs := c.legs()
 	key := fmt.Sprint(eventsLeft, c.suspected, c.Worker(bonnie).Faults, ledger.ReadLost(c.Store))
 	for _, leg := range legs {
-		key += fmt.Sprint(leg.Recall, leg.Doubted, leg.Audited, leg.Alarm, leg.StartFreed, leg.OutputWanted, leg.Astray, leg.Result.GetOutcome())
+		key += fmt.Sprint(leg.Recall, leg.Review, leg.Alarm, leg.StartFreed, game.Astray(leg), leg.Result.GetOutcome())
 		for _, a := range leg.Attempts {
 			key += fmt.Sprint(min(a.Worker, lastHonest+1), a.State, a.Verdict != 0, a.Refuted != nil)
 		}
@@ -232,9 +232,9 @@ func (c *relay) check(legs []*ledgerpb.Job) {
 		stored, before := ledger.ReadBlob(c.Store, game.RunSpec(leg).Leg.Start.Sha256) != nil, legs[i]
 		acceptedIsStored := ledger.ReadBlob(c.Store, leg.Spec.Leg.Start.Sha256) != nil
 		switch {
-		case !stored && (leg == job && !leg.Astray || c.Needs(leg) != Need{}): // a false start is of no use
+		case !stored && (leg == job && !game.Astray(leg) || c.Needs(leg) != Need{}): // a false start is of no use
 			c.fail("leg %d needs its start, which is not kept", i+2)
-		case before.OutputWanted && leg.Recall != pb.Recall_RECALL_BLOCKED:
+		case game.ReviewedFor(before, game.ForNextLeg) && leg.Recall != pb.Recall_RECALL_BLOCKED:
 			c.fail("leg %d is computed again for nobody", i+1)
 		case acceptedIsStored && leg.Recall == pb.Recall_RECALL_OPEN && c.lied && i+1 == gambledLeg:
 			c.fail("the start of leg %d counts as stored again, although no run has given it", i+2)

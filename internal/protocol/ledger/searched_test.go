@@ -88,7 +88,7 @@ func TestAReplayCountsForAnAuditThoughAnotherHolderOfItsRootGaveTheOutput(t *tes
 	p := newPlot(t, Forgetful)
 	p.catchBonnie()
 	job := p.again(1, p.north, p.pool)
-	if job.Recall != pb.Recall_RECALL_REFUTED || job.Attempts[len(job.Attempts)-1].SameOutput || !report.Replayed(p.Store, job) {
+	if job.Recall != pb.Recall_RECALL_REFUTED || game.RepeatedOutput(job.Attempts[len(job.Attempts)-1]) || !report.Replayed(p.Store, job) {
 		t.Error(Describe(job))
 	}
 }

@@ -78,7 +78,7 @@ func TestAGambleThatIsLostToTheRefereePutsItsPartyInDoubt(t *testing.T) {
 		e.grantTo(e.machine(game.Referee, truthful), 0)
 		e.commits()
 		e.grantTo(e.machine("", truthful), 0) // it is drawn to check the replay
-		if e.finish(e.job); e.job.StoodIn != standsIn || e.first.Faults != 1 || !e.PartyOf("south").InDoubt() {
+		if e.finish(e.job); game.StoodIn(e.job) != standsIn || e.first.Faults != 1 || !e.PartyOf("south").InDoubt() {
 			t.Error(standsIn, Describe(e.job))
 		}
 	}
@@ -104,7 +104,7 @@ func TestAMarkedMachineDoesNotEndTheRecallOfADrift(t *testing.T) {
 	for _, w := range []*ledger.Worker{b, a} {
 		e.losesTo(e.finish(e.another(), e.machine("", truthful)), w, Drift)
 	}
-	if job := e.finish(e.Job(id), b); !job.Doubted || e.finish(job, e.machine("", truthful)).Doubted {
+	if job := e.finish(e.Job(id), b); !game.Doubted(job) || game.Doubted(e.finish(job, e.machine("", truthful))) {
 		t.Error(Describe(job))
 	}
 }
@@ -157,7 +157,7 @@ func TestAnUpgradeFindsWhoTookTheStepsOfEarlierResults(t *testing.T) {
 		})
 		e.upgradeFromData(5)
 		e.culprit = e.Worker(e.culprit.Id)
-		if undoings["convicted"](e); !e.yard.job(1).Doubted {
+		if undoings["convicted"](e); !game.Doubted(e.yard.job(1)) {
 			t.Error(part.name, Describe(e.yard.job(1)))
 		}
 	}
@@ -172,7 +172,7 @@ func TestAWrongResultRecallsThoseOfItsHeirToo(t *testing.T) {
 	e.grantTo(heir, 0)
 	e.Bequeath(e.run, e.pastTheLie())
 	e.play(theEnd)
-	if job := e.again(e.audit(1), e.machine(game.Referee, truthful)); !job.Alarm || !e.yard.job(earlier.Batch).Doubted {
+	if job := e.again(e.audit(1), e.machine(game.Referee, truthful)); !job.Alarm || !game.Doubted(e.yard.job(earlier.Batch)) {
 		t.Error(Describe(job), Describe(e.yard.job(earlier.Batch)))
 	}
 }
@@ -199,7 +199,7 @@ func TestAResultIsRecalledIfItsMachineWasRefutedInARunThatItHadLeft(t *testing.T
 	if e.finish(other.job); !other.run.Exposed || other.run.Released {
 		t.Fatal("the prefix does not await a verdict in", Describe(other.job))
 	}
-	if e.play(theEnd); !e.job.Doubted {
+	if e.play(theEnd); !game.Doubted(e.job) {
 		t.Error(Describe(e.job))
 	}
 }
@@ -254,7 +254,7 @@ func TestAnUpgradeRecallsTheResultsOfAMachineThatWasFoundWrong(t *testing.T) {
 			pool := part.owner == game.Referee
 			held, _ := ledger.ReadBacklog(e.Store, ledger.ReadBatchByID(e.Store, 1))
 			e.do(&ledgerpb.RecallMore{})
-			if want := verdict || !pool; held != want || e.yard.job(1).Doubted != want || e.Worker(e.culprit.Id).Trusted != pool {
+			if want := verdict || !pool; held != want || game.Doubted(e.yard.job(1)) != want || e.Worker(e.culprit.Id).Trusted != pool {
 				t.Error(part.name, verdict, held, Describe(e.yard.job(1)))
 			}
 		}
@@ -269,7 +269,7 @@ func TestAnUpgradeLeavesAloneWhatAMachineHasRunSinceItsRepair(t *testing.T) {
 	since := e.finish(e.finish(e.another(), e.machine("", truthful)), w)
 	e.measure(w, pb.Action_ACTION_TRUST)
 	e.upgradeFromData(5)
-	if e.do(&ledgerpb.RecallMore{}); !game.Agreed(since) || e.yard.job(since.Batch).Doubted || !e.Worker(w.Id).Trusted {
+	if e.do(&ledgerpb.RecallMore{}); !game.Agreed(since) || game.Doubted(e.yard.job(since.Batch)) || !e.Worker(w.Id).Trusted {
 		t.Error(Describe(e.yard.job(since.Batch)))
 	}
 }

@@ -122,7 +122,7 @@ func TestAnOlderJobThatGivesAnotherOutputIsBlockedAndBlamesNobody(t *testing.T) 
 	y.audit(1)
 	y.replayOlder(1, pool, newRules)
 	y.do(&ledgerpb.Stop{Batch: 1, Recalls: true}) // it may be a wrong result, so this must not clear it
-	if job := y.job(1); job.Recall != pb.Recall_RECALL_BLOCKED || !job.Unrepeated || !job.ReplayDiffered || job.Alarm || !proto.Equal(job.Result, result) {
+	if job := y.job(1); job.Recall != pb.Recall_RECALL_BLOCKED || job.Obstacle != game.Unrepeated || !job.ReplayDiffered || job.Alarm || !proto.Equal(job.Result, result) {
 		t.Fatal(Describe(job))
 	}
 	y.wantNoBlame()
@@ -245,7 +245,7 @@ func TestANewJailStartsAgainOnlyTheJobsThatNeedIt(t *testing.T) {
 		t.Errorf("the tasks are %v and %v", held[0].Task(), held[1].Task())
 	}
 	north = y.upgradeOf(func(rules *ledgerpb.Rules) { rules.Jail -= min(rules.Jail, 1) }, north)[0]
-	if len(north.Held) != 1 || north.Held[0].Job.Batch != 1 || y.job(1).NeedsReplay || !y.job(2).NeedsReplay {
+	if len(north.Held) != 1 || north.Held[0].Job.Batch != 1 || game.NeedsReplay(y.job(1)) || !game.NeedsReplay(y.job(2)) {
 		t.Error(Describe(y.job(1)), Describe(y.job(2)))
 	}
 }

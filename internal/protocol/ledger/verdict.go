@@ -39,7 +39,7 @@ func (t *tx) issue(h Held, ruling *pb.Ruling, rounds int) {
 func ReadHearings(r Reader, batch uint32) (indexes []uint32) {
 	for at := range scanIndex(r, openJobs.key().u32(batch), nil) {
 		job := ReadJob(r, JobID{batch, decodeID(at)})
-		if job.WantsOpponent || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		if game.SeeksOpponent(job) && !game.Recalled(job) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 			return game.Stopping(a) || game.Questioned(a) && a.Purpose == game.Naming || game.DisputeOf(job, a) != nil && game.CanDeliver(job, a)
 		}) {
 			indexes = append(indexes, RunOf(job).Index)

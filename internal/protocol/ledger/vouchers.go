@@ -109,7 +109,7 @@ func (t *tx) workOffMark(w *Worker, result Held) {
 	game.Mark(result.Attempt, trust.Marked(w.Worker, result.Job.Spec, 0))
 	trust.Agreed(w.Worker, result.Job.Spec)
 	for _, h := range w.Held {
-		if h.Job.AllMarked && !trust.Marked(w.Worker, h.Job.Spec, 0) {
+		if game.AwaitsUnmarked(h.Job) && !trust.Marked(w.Worker, h.Job.Spec, 0) {
 			t.reconsider(h.Job)
 		}
 	}

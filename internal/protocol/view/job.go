@@ -23,7 +23,7 @@ func ofJob(l *ledger.Ledger, r *ledgerpb.Job) *Job {
 		Key: Key{r}, JobID: ledger.IDOf(r), Name: r.Name, Spec: r.Spec, RunMs: r.RunMs,
 		Open: l.Job(ledger.IDOf(r)) == r, Ended: r.Result != nil, Undecided: game.Undecided(r), Recalled: game.Recalled(r),
 		OwesChecks: r.Result != nil && !game.Agreed(r), Sampled: r.Sampled, Disputed: len(r.Disputes) > 0,
-		NeedsReplay: r.NeedsReplay || r.AllMarked,
+		NeedsReplay: game.NeedsReplay(r),
 		Roots:       ledger.Commitments(r), RecentAttempts: len(game.RecentAttempts(r)),
 		Attempts: make([]Attempt, len(r.Attempts)), Draws: make([]Draw, len(r.Draws)),
 	}

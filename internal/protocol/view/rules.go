@@ -125,7 +125,7 @@ func (r *Rules) GivenUp() iter.Seq2[*Job, bool] {
 			r.pause()
 			if record := cmp.Or(r.ledger.Job(id), ledger.ReadJob(r.store, id)); record != nil {
 				job := &Job{Key: Key{record}, JobID: id, Name: record.Name, Spec: record.Spec, RunMs: record.RunMs, Parked: r.ledger.Parked(record.Spec)}
-				if !yield(job, record.GivenUp && game.Agreed(record)) {
+				if !yield(job, record.Obstacle == game.GivenUp && game.Agreed(record)) {
 					return
 				}
 			}

@@ -217,10 +217,10 @@ func (au *Auditor) checkRecall(l *ledger.Ledger, store ledger.Reader, job *ledge
 	}) {
 		return nil
 	}
-	if run := ledger.ReadJob(store, ledger.RunOf(job)); run.Astray {
+	if run := ledger.ReadJob(store, ledger.RunOf(job)); game.Astray(run) {
 		// Only the run's output can judge a leg that is astray, or the refuted one that has sent the next astray.
-		sentAstray := job.Recall == pb.Recall_RECALL_REFUTED && game.IsEarlierLeg(job) && ledger.ReadLegs(store, run)[job.Spec.Leg.Number].Astray
-		if err := checkAstray(store, run); err != nil || job.Astray || sentAstray {
+		sentAstray := job.Recall == pb.Recall_RECALL_REFUTED && game.IsEarlierLeg(job) && game.Astray(ledger.ReadLegs(store, run)[job.Spec.Leg.Number])
+		if err := checkAstray(store, run); err != nil || game.Astray(job) || sentAstray {
 			return err
 		}
 	}

@@ -102,7 +102,7 @@ func (au *Auditor) checkFoundOut(l *ledger.Ledger, store ledger.Reader, changed 
 
 func holdsResult(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return a.Root != nil && (bytes.Equal(a.Root, job.Result.GetRoot()) ||
-		slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool { return b.SameOutput && bytes.Equal(a.Root, b.Root) }))
+		slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool { return game.RepeatedOutput(b) && bytes.Equal(a.Root, b.Root) }))
 }
 
 func (au *Auditor) checkRestsOn(store ledger.Reader, job *ledgerpb.Job) error {

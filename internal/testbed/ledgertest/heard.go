@@ -19,7 +19,7 @@ func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 	agrees := func(a *ledgerpb.Attempt) bool { return bytes.Equal(a.Root, job.Result.Root) }
 	// A leg that went on from a false state is replayed from the true one, which gives another root. [checkAstray] judges its run's output.
 	replayed := func(a *ledgerpb.Attempt) bool {
-		return a.Owner == game.Referee && (agrees(a) || job.Astray && a.Id >= job.AstrayFrom && a.SameOutput)
+		return a.Owner == game.Referee && (agrees(a) || game.Astray(job) && a.Id >= job.AstrayFrom && game.RepeatedOutput(a))
 	}
 	if slices.ContainsFunc(job.Attempts, replayed) {
 		return nil

@@ -71,7 +71,7 @@ func CheckLegs(store ledger.Reader, job *ledgerpb.Job) error {
 		switch {
 		case leg.Alarm && !wrong && !slices.ContainsFunc(job.Spec.Files, func(m *pb.Mount) bool { return m.OutputOf != "" }):
 			return fmt.Errorf("leg %d has an alarm, and nothing is wrong up to there", own.Number)
-		case before.GetRecall() == pb.Recall_RECALL_REFUTED && !before.Alarm && !leg.Astray && !hasTrueOutput(before, before.Spec), before.GetAstray() && !leg.Astray:
+		case before.GetRecall() == pb.Recall_RECALL_REFUTED && !before.Alarm && !game.Astray(leg) && !hasTrueOutput(before, before.Spec), game.Astray(before) && !game.Astray(leg):
 			return fmt.Errorf("promise 2: leg %d went on from a state that is refuted, and is not run again", own.Number)
 		case before.GetAlarm() && !leg.Alarm:
 			return fmt.Errorf("an alarm has not reached leg %d", own.Number)
@@ -95,7 +95,7 @@ func hasTrueOutput(job *ledgerpb.Job, of *pb.Spec) bool {
 // checkAstray is for a run whose later legs are replayed. It is held or has an alarm, unless the true steps from the last sound start give its output.
 func checkAstray(store ledger.Reader, job *ledgerpb.Job) error {
 	legs := ledger.ReadLegs(store, job)
-	rest := proto.CloneOf(legs[slices.IndexFunc(legs, (*ledgerpb.Job).GetAstray)-1].Spec)
+	rest := proto.CloneOf(legs[slices.IndexFunc(legs, game.Astray)-1].Spec)
 	rest.Steps = rest.Leg.Whole - rest.Leg.After
 	if held := job.Recall == pb.Recall_RECALL_OPEN || job.Recall == pb.Recall_RECALL_BLOCKED; !held && !job.Alarm && !hasTrueOutput(job, rest) {
 		return errors.New("promise 2: a leg was refuted, and the wrong output has no alarm")

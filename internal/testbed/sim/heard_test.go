@@ -104,7 +104,7 @@ func TestWhatHearingCosts(t *testing.T) {
 					ended++
 				}
 				gone := false
-				if job.NeedsReplay {
+				if game.NeedsReplay(job) {
 					standIns++
 				}
 				if slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool { return d.Lapsed && d.Bounded }) {

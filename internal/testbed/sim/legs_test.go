@@ -103,6 +103,6 @@ var legBugs = []plantedBug{
 	{"work a doubt off with every leg", "ledger/vouchers.go", "!game.IsEarlierLeg(job) {", "true {"},
 	{"run a leg whose start is freed", "game/wants.go", "if g.Job.StartFreed && remedy.Kind != Block {", "if false {"},
 	{"keep every start that was once spaced", "game/legs.go", "next.thinStarts()", ""},
-	{"compute a start that nobody waits for", "game/starts.go", "before.Job.OutputWanted != wanted {", "wanted && !before.Job.OutputWanted {"},
-	{"take any output for a start that was freed", "game/recheck.go", "if sameBytes(again,", "if job.OutputWanted || sameBytes(again,"},
+	{"compute a start that nobody waits for", "game/starts.go", "case wanted == ReviewedFor(before.Job, ForNextLeg):", "case !wanted || ReviewedFor(before.Job, ForNextLeg):"},
+	{"take any output for a start that was freed", "game/recheck.go", "if sameBytes(again,", "if ReviewedFor(job, ForNextLeg) || sameBytes(again,"},
 }

@@ -152,7 +152,7 @@ var closingBugs = []plantedBug{
 		"case slices.Contains(vouchers, checked) &&", "case (slices.Contains(vouchers, checked) || Partial(checked) && len(vouchers) > 1) &&",
 	},
 	{
-		"take a finish for a replay", "game/accept.go",
+		"take a finish for a replay", "game/replay.go",
 		"return Trusted(a) && Stands(job, a) })", "return Trusted(a) && Stands(job, a) || Is(a, Finished) })",
 	},
 	{

@@ -262,7 +262,7 @@ func (n *Night) count(r *Report, job *ledgerpb.Job, alarmed bool, caught map[uin
 	byCheat := func(a *ledgerpb.Attempt) bool { return n.worker(a.Worker).cheats() }
 	first := slices.MinFunc(rooted, func(a, b *ledgerpb.Attempt) int { return cmp.Compare(a.EndedMs, b.EndedMs) })
 	won := game.Agreed(job) && !slices.ContainsFunc(rooted, func(a *ledgerpb.Attempt) bool {
-		stoodIn := job.StoodIn && a.Owner == game.Referee
+		stoodIn := game.StoodIn(job) && a.Owner == game.Referee
 		return stoodIn || !byCheat(a) && n.worker(a.Worker).home == nil && (a.VouchedAs != "" || a.Late)
 	})
 	if byCheat(first) {

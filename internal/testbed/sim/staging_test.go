@@ -251,7 +251,7 @@ func TestColludersWhoHaveStagedFirstHaveNoBetterOdds(t *testing.T) {
 				n.Pass(3 * run)
 				for i := range early {
 					job := ledger.ReadJob(n.Store, ledger.JobID{Batch: id, Index: i})
-					if job.StoodIn {
+					if game.StoodIn(job) {
 						t.Fatalf("the referee stood in for job %d", i)
 					}
 					if len(job.Draws) > 0 && job.Draws[0].Bounded {

@@ -26,6 +26,191 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Replay is why a job needs a trusted replay. Of several reasons, it keeps the last in this list.
+type Replay int32
+
+const (
+	Replay_REPLAY_UNSPECIFIED Replay = 0
+	// Only workers that are marked for drift agree on it. This is the one reason that can pass, when a mark ends.
+	Replay_REPLAY_MARKED Replay = 1
+	// It has had runs, or has needed a replay, before an upgrade.
+	Replay_REPLAY_UPGRADED Replay = 2
+	// Its batch has a trusted share of 1.
+	Replay_REPLAY_REQUESTED Replay = 3
+	// Those who agree on it may err alike.
+	Replay_REPLAY_ALIKE Replay = 4
+	// A finish has come to a root that no whole run has, or a trusted worker's steps are no longer believed.
+	Replay_REPLAY_TRUST_IN_DOUBT Replay = 5
+	// Two parties could not finish it.
+	Replay_REPLAY_DEFEATED Replay = 6
+	// Chance gave its check to the referee: in place of parties that were away, or by a trusted share below 1.
+	Replay_REPLAY_STOOD_IN Replay = 7
+)
+
+// Enum value maps for Replay.
+var (
+	Replay_name = map[int32]string{
+		0: "REPLAY_UNSPECIFIED",
+		1: "REPLAY_MARKED",
+		2: "REPLAY_UPGRADED",
+		3: "REPLAY_REQUESTED",
+		4: "REPLAY_ALIKE",
+		5: "REPLAY_TRUST_IN_DOUBT",
+		6: "REPLAY_DEFEATED",
+		7: "REPLAY_STOOD_IN",
+	}
+	Replay_value = map[string]int32{
+		"REPLAY_UNSPECIFIED":    0,
+		"REPLAY_MARKED":         1,
+		"REPLAY_UPGRADED":       2,
+		"REPLAY_REQUESTED":      3,
+		"REPLAY_ALIKE":          4,
+		"REPLAY_TRUST_IN_DOUBT": 5,
+		"REPLAY_DEFEATED":       6,
+		"REPLAY_STOOD_IN":       7,
+	}
+)
+
+func (x Replay) Enum() *Replay {
+	p := new(Replay)
+	*p = x
+	return p
+}
+
+func (x Replay) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Replay) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_ledger_state_proto_enumTypes[0].Descriptor()
+}
+
+func (Replay) Type() protoreflect.EnumType {
+	return &file_twinstep_ledger_state_proto_enumTypes[0]
+}
+
+func (x Replay) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Replay.Descriptor instead.
+func (Replay) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{0}
+}
+
+// An Obstacle keeps a job from getting the runs that it lacks. It blocks a recall, and ends a job that has no outcome.
+type Obstacle int32
+
+const (
+	Obstacle_OBSTACLE_UNSPECIFIED Obstacle = 0
+	// It is owed a root, no trusted worker could run it, and the leader has stopped waiting.
+	Obstacle_OBSTACLE_GIVEN_UP Obstacle = 1
+	// It is judged by its output, and no replay has given that again.
+	Obstacle_OBSTACLE_UNREPEATED Obstacle = 2
+	// An upgrade has come since the leg before was run.
+	Obstacle_OBSTACLE_OLDER_START Obstacle = 3
+	// It is doubted, but a drop has deleted what is needed to run it.
+	Obstacle_OBSTACLE_INPUTS_GONE Obstacle = 4
+)
+
+// Enum value maps for Obstacle.
+var (
+	Obstacle_name = map[int32]string{
+		0: "OBSTACLE_UNSPECIFIED",
+		1: "OBSTACLE_GIVEN_UP",
+		2: "OBSTACLE_UNREPEATED",
+		3: "OBSTACLE_OLDER_START",
+		4: "OBSTACLE_INPUTS_GONE",
+	}
+	Obstacle_value = map[string]int32{
+		"OBSTACLE_UNSPECIFIED": 0,
+		"OBSTACLE_GIVEN_UP":    1,
+		"OBSTACLE_UNREPEATED":  2,
+		"OBSTACLE_OLDER_START": 3,
+		"OBSTACLE_INPUTS_GONE": 4,
+	}
+)
+
+func (x Obstacle) Enum() *Obstacle {
+	p := new(Obstacle)
+	*p = x
+	return p
+}
+
+func (x Obstacle) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Obstacle) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_ledger_state_proto_enumTypes[1].Descriptor()
+}
+
+func (Obstacle) Type() protoreflect.EnumType {
+	return &file_twinstep_ledger_state_proto_enumTypes[1]
+}
+
+func (x Obstacle) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Obstacle.Descriptor instead.
+func (Obstacle) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{1}
+}
+
+// Inputs says whether a job's record keeps its inputs and its program from being deleted.
+type Inputs int32
+
+const (
+	// It does, since its batch has not been dropped.
+	Inputs_INPUTS_UNSPECIFIED Inputs = 0
+	// A drop has released them. It can be run only while other records name them.
+	Inputs_INPUTS_PRUNED Inputs = 1
+	// It is pruned, but names them again until its recall ends.
+	Inputs_INPUTS_BORROWED Inputs = 2
+)
+
+// Enum value maps for Inputs.
+var (
+	Inputs_name = map[int32]string{
+		0: "INPUTS_UNSPECIFIED",
+		1: "INPUTS_PRUNED",
+		2: "INPUTS_BORROWED",
+	}
+	Inputs_value = map[string]int32{
+		"INPUTS_UNSPECIFIED": 0,
+		"INPUTS_PRUNED":      1,
+		"INPUTS_BORROWED":    2,
+	}
+)
+
+func (x Inputs) Enum() *Inputs {
+	p := new(Inputs)
+	*p = x
+	return p
+}
+
+func (x Inputs) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Inputs) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_ledger_state_proto_enumTypes[2].Descriptor()
+}
+
+func (Inputs) Type() protoreflect.EnumType {
+	return &file_twinstep_ledger_state_proto_enumTypes[2]
+}
+
+func (x Inputs) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Inputs.Descriptor instead.
+func (Inputs) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+}
+
 // Purpose is why an attempt is being asked a question.
 type Purpose int32
 
@@ -81,11 +266,11 @@ func (x Purpose) String() string {
 }
 
 func (Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_ledger_state_proto_enumTypes[0].Descriptor()
+	return file_twinstep_ledger_state_proto_enumTypes[3].Descriptor()
 }
 
 func (Purpose) Type() protoreflect.EnumType {
-	return &file_twinstep_ledger_state_proto_enumTypes[0]
+	return &file_twinstep_ledger_state_proto_enumTypes[3]
 }
 
 func (x Purpose) Number() protoreflect.EnumNumber {
@@ -94,7 +279,58 @@ func (x Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Purpose.Descriptor instead.
 func (Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{0}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
+}
+
+// Output compares what an attempt has delivered with its job's accepted output.
+type Output int32
+
+const (
+	Output_OUTPUT_UNSPECIFIED Output = 0
+	Output_OUTPUT_SAME        Output = 1
+	// A trusted replay is to say which is right.
+	Output_OUTPUT_OTHER Output = 2
+)
+
+// Enum value maps for Output.
+var (
+	Output_name = map[int32]string{
+		0: "OUTPUT_UNSPECIFIED",
+		1: "OUTPUT_SAME",
+		2: "OUTPUT_OTHER",
+	}
+	Output_value = map[string]int32{
+		"OUTPUT_UNSPECIFIED": 0,
+		"OUTPUT_SAME":        1,
+		"OUTPUT_OTHER":       2,
+	}
+)
+
+func (x Output) Enum() *Output {
+	p := new(Output)
+	*p = x
+	return p
+}
+
+func (x Output) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Output) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_ledger_state_proto_enumTypes[4].Descriptor()
+}
+
+func (Output) Type() protoreflect.EnumType {
+	return &file_twinstep_ledger_state_proto_enumTypes[4]
+}
+
+func (x Output) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Output.Descriptor instead.
+func (Output) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 type Batch struct {
@@ -156,7 +392,7 @@ type Batch struct {
 	AgeMs int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Accepted jobs that are being checked again, and the recalls there have been in all.
 	OpenRecalls uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
-	// Its jobs that have wants_opponent.
+	// Its jobs that seek an opponent for a liar.
 	WantedOpponents uint32 `protobuf:"varint,860,opt,name=wanted_opponents,json=wantedOpponents,proto3" json:"wanted_opponents,omitempty"`
 	Recalls         uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// When a run of one of its jobs was last confirmed or overturned.
@@ -500,37 +736,24 @@ type Job struct {
 	// What it had when an upgrade started it again. No rule reads them.
 	EarlierAttempts []*Attempt    `protobuf:"bytes,461,rep,name=earlier_attempts,json=earlierAttempts,proto3" json:"earlier_attempts,omitempty"`
 	EarlierDisputes []*v1.Dispute `protobuf:"bytes,462,rep,name=earlier_disputes,json=earlierDisputes,proto3" json:"earlier_disputes,omitempty"`
-	// It is recalled, and no run since an upgrade has given its output again.
-	Unrepeated bool          `protobuf:"varint,463,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
-	Attempts   []*Attempt    `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	Disputes   []*v1.Dispute `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	Attempts        []*Attempt    `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Disputes        []*v1.Dispute `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	// The parties that were drawn for its later attempts, in order.
 	Draws []*Draw `protobuf:"bytes,100,rep,name=draws,proto3" json:"draws,omitempty"`
 	// The latest that its first attempt has given, for as long as its second can use them.
 	Hints []*v1.Hint `protobuf:"bytes,620,rep,name=hints,proto3" json:"hints,omitempty"`
-	// It was picked for a trusted replay, or two parties gave it back. It is not accepted without one.
-	NeedsReplay bool `protobuf:"varint,7,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
-	// Only workers that are marked for drift agree on it. It waits for a trusted replay, or for one of those marks to end.
-	AllMarked bool `protobuf:"varint,410,opt,name=all_marked,json=allMarked,proto3" json:"all_marked,omitempty"`
+	// Why it is not accepted or confirmed without a trusted replay, if that is so.
+	Replay Replay `protobuf:"varint,1100,opt,name=replay,proto3,enum=twinstep.ledger.Replay" json:"replay,omitempty"`
 	// Absent until the job has its outcome.
 	Result *v1.Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	// How its latest recall stands, if it has had one.
 	Recall v1.Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
-	// Reasons for its recall that have yet to be answered.
-	Doubted bool `protobuf:"varint,110,opt,name=doubted,proto3" json:"doubted,omitempty"`
-	Audited bool `protobuf:"varint,111,opt,name=audited,proto3" json:"audited,omitempty"`
-	// It is doubted only for what a worker did after its batch had ended, so its recall may wait for an idle slot.
-	Yields bool `protobuf:"varint,520,opt,name=yields,proto3" json:"yields,omitempty"`
-	// How many it had when its latest reason for a recall came.
-	AttemptsBeforeRecall uint32 `protobuf:"varint,160,opt,name=attempts_before_recall,json=attemptsBeforeRecall,proto3" json:"attempts_before_recall,omitempty"`
-	DrawsBeforeRecall    uint32 `protobuf:"varint,161,opt,name=draws_before_recall,json=drawsBeforeRecall,proto3" json:"draws_before_recall,omitempty"`
-	// Its audit is the leader's own, and ends by itself if no replay can be finished.
-	AuditUnasked bool `protobuf:"varint,162,opt,name=audit_unasked,json=auditUnasked,proto3" json:"audit_unasked,omitempty"`
-	// It has had such an audit so that a liar had a side to dispute with. Only a replay from this attempt on ends an audit.
-	OpponentFrom uint64 `protobuf:"varint,260,opt,name=opponent_from,json=opponentFrom,proto3" json:"opponent_from,omitempty"`
-	// It has no result to audit, and stays open for a replay from opponent_from on all the same.
-	WantsOpponent bool `protobuf:"varint,860,opt,name=wants_opponent,json=wantsOpponent,proto3" json:"wants_opponent,omitempty"`
-	// How often the leader has put off the search for that replay.
+	// The reasons to run it again that have yet to be answered, as a game.Review.
+	Review uint32 `protobuf:"varint,1101,opt,name=review,proto3" json:"review,omitempty"`
+	// Absent until it has had such a reason.
+	Since    *Since   `protobuf:"bytes,1102,opt,name=since,proto3" json:"since,omitempty"`
+	Obstacle Obstacle `protobuf:"varint,1103,opt,name=obstacle,proto3,enum=twinstep.ledger.Obstacle" json:"obstacle,omitempty"`
+	// How often the leader has put off the search for a liar's opponent.
 	OpponentPutOff uint32 `protobuf:"varint,861,opt,name=opponent_put_off,json=opponentPutOff,proto3" json:"opponent_put_off,omitempty"`
 	// Its accepted output has been shown to be wrong.
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
@@ -546,12 +769,6 @@ type Job struct {
 	Sampled bool `protobuf:"varint,181,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	// The lab has given it up. It ends as soon as it is open.
 	Cancelled bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	// It is owed a root, no trusted worker could run it, and the leader has stopped waiting.
-	GivenUp bool `protobuf:"varint,150,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// It is recalled, but a drop has deleted what is needed to run it.
-	InputsGone bool `protobuf:"varint,250,opt,name=inputs_gone,json=inputsGone,proto3" json:"inputs_gone,omitempty"`
-	// Chance gave its check to the referee: in place of parties that were away, or by a trusted share below 1.
-	StoodIn bool `protobuf:"varint,151,opt,name=stood_in,json=stoodIn,proto3" json:"stood_in,omitempty"`
 	// As in the first Finding on it that had one.
 	Unsure string `protobuf:"bytes,230,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// As in a NewJob.
@@ -566,23 +783,16 @@ type Job struct {
 	// If it is an accepted leg after which its job went on: the index of that job.
 	LegOf *uint32 `protobuf:"varint,601,opt,name=leg_of,json=legOf,proto3,oneof" json:"leg_of,omitempty"`
 	// The store has let go of the state that this leg starts from.
-	StartFreed bool `protobuf:"varint,602,opt,name=start_freed,json=startFreed,proto3" json:"start_freed,omitempty"`
-	// A drop has released its inputs. It can be run only while other records name them.
-	Pruned bool `protobuf:"varint,820,opt,name=pruned,proto3" json:"pruned,omitempty"`
-	// It is pruned, but names its inputs and its program again until its recall ends.
-	BorrowsInputs bool `protobuf:"varint,821,opt,name=borrows_inputs,json=borrowsInputs,proto3" json:"borrows_inputs,omitempty"`
-	OutlinesGone  bool `protobuf:"varint,822,opt,name=outlines_gone,json=outlinesGone,proto3" json:"outlines_gone,omitempty"`
+	StartFreed bool   `protobuf:"varint,602,opt,name=start_freed,json=startFreed,proto3" json:"start_freed,omitempty"`
+	Inputs     Inputs `protobuf:"varint,1104,opt,name=inputs,proto3,enum=twinstep.ledger.Inputs" json:"inputs,omitempty"`
+	// A drop has deleted its outlines too.
+	OutlinesGone bool `protobuf:"varint,822,opt,name=outlines_gone,json=outlinesGone,proto3" json:"outlines_gone,omitempty"`
 	// It is older, and the latest replay that delivered an output delivered another.
 	ReplayDiffered bool `protobuf:"varint,823,opt,name=replay_differed,json=replayDiffered,proto3" json:"replay_differed,omitempty"`
-	// The recall of the next leg waits for this one's output, which was let go.
-	OutputWanted bool `protobuf:"varint,603,opt,name=output_wanted,json=outputWanted,proto3" json:"output_wanted,omitempty"`
-	// An upgrade has changed the jail since the leg before was run.
-	StartOlder bool `protobuf:"varint,604,opt,name=start_older,json=startOlder,proto3" json:"start_older,omitempty"`
-	// An earlier leg was run again, and ended in another state than the accepted one. So no new run can have this leg's root.
-	Astray bool `protobuf:"varint,605,opt,name=astray,proto3" json:"astray,omitempty"`
 	// What new runs are given in place of the spec's leg, whose start has come back in other bytes or as another state.
 	Restarted *v1.Leg `protobuf:"bytes,606,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	// The first attempt since it last went astray. Those before it began from a start that is no longer believed.
+	// Set if an earlier leg was run again, and ended in another state than the accepted one, so that no new run can have this
+	// leg's root. The attempts below this id began from a start that is no longer believed.
 	AstrayFrom    uint64 `protobuf:"varint,607,opt,name=astray_from,json=astrayFrom,proto3" json:"astray_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -667,13 +877,6 @@ func (x *Job) GetEarlierDisputes() []*v1.Dispute {
 	return nil
 }
 
-func (x *Job) GetUnrepeated() bool {
-	if x != nil {
-		return x.Unrepeated
-	}
-	return false
-}
-
 func (x *Job) GetAttempts() []*Attempt {
 	if x != nil {
 		return x.Attempts
@@ -702,18 +905,11 @@ func (x *Job) GetHints() []*v1.Hint {
 	return nil
 }
 
-func (x *Job) GetNeedsReplay() bool {
+func (x *Job) GetReplay() Replay {
 	if x != nil {
-		return x.NeedsReplay
+		return x.Replay
 	}
-	return false
-}
-
-func (x *Job) GetAllMarked() bool {
-	if x != nil {
-		return x.AllMarked
-	}
-	return false
+	return Replay_REPLAY_UNSPECIFIED
 }
 
 func (x *Job) GetResult() *v1.Result {
@@ -730,60 +926,25 @@ func (x *Job) GetRecall() v1.Recall {
 	return v1.Recall(0)
 }
 
-func (x *Job) GetDoubted() bool {
+func (x *Job) GetReview() uint32 {
 	if x != nil {
-		return x.Doubted
-	}
-	return false
-}
-
-func (x *Job) GetAudited() bool {
-	if x != nil {
-		return x.Audited
-	}
-	return false
-}
-
-func (x *Job) GetYields() bool {
-	if x != nil {
-		return x.Yields
-	}
-	return false
-}
-
-func (x *Job) GetAttemptsBeforeRecall() uint32 {
-	if x != nil {
-		return x.AttemptsBeforeRecall
+		return x.Review
 	}
 	return 0
 }
 
-func (x *Job) GetDrawsBeforeRecall() uint32 {
+func (x *Job) GetSince() *Since {
 	if x != nil {
-		return x.DrawsBeforeRecall
+		return x.Since
 	}
-	return 0
+	return nil
 }
 
-func (x *Job) GetAuditUnasked() bool {
+func (x *Job) GetObstacle() Obstacle {
 	if x != nil {
-		return x.AuditUnasked
+		return x.Obstacle
 	}
-	return false
-}
-
-func (x *Job) GetOpponentFrom() uint64 {
-	if x != nil {
-		return x.OpponentFrom
-	}
-	return 0
-}
-
-func (x *Job) GetWantsOpponent() bool {
-	if x != nil {
-		return x.WantsOpponent
-	}
-	return false
+	return Obstacle_OBSTACLE_UNSPECIFIED
 }
 
 func (x *Job) GetOpponentPutOff() uint32 {
@@ -849,27 +1010,6 @@ func (x *Job) GetCancelled() bool {
 	return false
 }
 
-func (x *Job) GetGivenUp() bool {
-	if x != nil {
-		return x.GivenUp
-	}
-	return false
-}
-
-func (x *Job) GetInputsGone() bool {
-	if x != nil {
-		return x.InputsGone
-	}
-	return false
-}
-
-func (x *Job) GetStoodIn() bool {
-	if x != nil {
-		return x.StoodIn
-	}
-	return false
-}
-
 func (x *Job) GetUnsure() string {
 	if x != nil {
 		return x.Unsure
@@ -926,18 +1066,11 @@ func (x *Job) GetStartFreed() bool {
 	return false
 }
 
-func (x *Job) GetPruned() bool {
+func (x *Job) GetInputs() Inputs {
 	if x != nil {
-		return x.Pruned
+		return x.Inputs
 	}
-	return false
-}
-
-func (x *Job) GetBorrowsInputs() bool {
-	if x != nil {
-		return x.BorrowsInputs
-	}
-	return false
+	return Inputs_INPUTS_UNSPECIFIED
 }
 
 func (x *Job) GetOutlinesGone() bool {
@@ -954,27 +1087,6 @@ func (x *Job) GetReplayDiffered() bool {
 	return false
 }
 
-func (x *Job) GetOutputWanted() bool {
-	if x != nil {
-		return x.OutputWanted
-	}
-	return false
-}
-
-func (x *Job) GetStartOlder() bool {
-	if x != nil {
-		return x.StartOlder
-	}
-	return false
-}
-
-func (x *Job) GetAstray() bool {
-	if x != nil {
-		return x.Astray
-	}
-	return false
-}
-
 func (x *Job) GetRestarted() *v1.Leg {
 	if x != nil {
 		return x.Restarted
@@ -985,6 +1097,68 @@ func (x *Job) GetRestarted() *v1.Leg {
 func (x *Job) GetAstrayFrom() uint64 {
 	if x != nil {
 		return x.AstrayFrom
+	}
+	return 0
+}
+
+// Since is the latest reason to run a job again, and how many attempts and draws it had then. Its limits count from there.
+type Since struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As a game.Review.
+	Reason        uint32 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Attempts      uint32 `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Draws         uint32 `protobuf:"varint,3,opt,name=draws,proto3" json:"draws,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Since) Reset() {
+	*x = Since{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Since) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Since) ProtoMessage() {}
+
+func (x *Since) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Since.ProtoReflect.Descriptor instead.
+func (*Since) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Since) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *Since) GetAttempts() uint32 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *Since) GetDraws() uint32 {
+	if x != nil {
+		return x.Draws
 	}
 	return 0
 }
@@ -1005,7 +1179,7 @@ type LegPlan struct {
 
 func (x *LegPlan) Reset() {
 	*x = LegPlan{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1191,7 @@ func (x *LegPlan) String() string {
 func (*LegPlan) ProtoMessage() {}
 
 func (x *LegPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1204,7 @@ func (x *LegPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegPlan.ProtoReflect.Descriptor instead.
 func (*LegPlan) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LegPlan) GetSteps() uint64 {
@@ -1073,7 +1247,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1259,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1272,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rules) GetCommitment() uint32 {
@@ -1127,12 +1301,8 @@ type PendingRecall struct {
 	Replay bool `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
 	// It is audited, and nothing is known against it.
 	OnlyAudited bool `protobuf:"varint,4,opt,name=only_audited,json=onlyAudited,proto3" json:"only_audited,omitempty"`
-	// No run can ever end it.
-	InputsGone bool `protobuf:"varint,5,opt,name=inputs_gone,json=inputsGone,proto3" json:"inputs_gone,omitempty"`
-	// Its wait for a trusted worker was given up.
-	GivenUp bool `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// As in its Job.
-	Unrepeated bool `protobuf:"varint,460,opt,name=unrepeated,proto3" json:"unrepeated,omitempty"`
+	Obstacle Obstacle `protobuf:"varint,1100,opt,name=obstacle,proto3,enum=twinstep.ledger.Obstacle" json:"obstacle,omitempty"`
 	// As in its Job.
 	LegOf *uint32 `protobuf:"varint,600,opt,name=leg_of,json=legOf,proto3,oneof" json:"leg_of,omitempty"`
 	// It is blocked only until the leg before has been computed again.
@@ -1143,7 +1313,7 @@ type PendingRecall struct {
 
 func (x *PendingRecall) Reset() {
 	*x = PendingRecall{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1325,7 @@ func (x *PendingRecall) String() string {
 func (*PendingRecall) ProtoMessage() {}
 
 func (x *PendingRecall) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1338,7 @@ func (x *PendingRecall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecall.ProtoReflect.Descriptor instead.
 func (*PendingRecall) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingRecall) GetYields() bool {
@@ -1206,25 +1376,11 @@ func (x *PendingRecall) GetOnlyAudited() bool {
 	return false
 }
 
-func (x *PendingRecall) GetInputsGone() bool {
+func (x *PendingRecall) GetObstacle() Obstacle {
 	if x != nil {
-		return x.InputsGone
+		return x.Obstacle
 	}
-	return false
-}
-
-func (x *PendingRecall) GetGivenUp() bool {
-	if x != nil {
-		return x.GivenUp
-	}
-	return false
-}
-
-func (x *PendingRecall) GetUnrepeated() bool {
-	if x != nil {
-		return x.Unrepeated
-	}
-	return false
+	return Obstacle_OBSTACLE_UNSPECIFIED
 }
 
 func (x *PendingRecall) GetLegOf() uint32 {
@@ -1266,7 +1422,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1434,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1447,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Draw) GetParty() string {
@@ -1422,10 +1578,8 @@ type Attempt struct {
 	Listed          bool     `protobuf:"varint,63,opt,name=listed,proto3" json:"listed,omitempty"`
 	EarlierOfWorker *Voucher `protobuf:"bytes,64,opt,name=earlier_of_worker,json=earlierOfWorker,proto3" json:"earlier_of_worker,omitempty"`
 	EarlierOfParty  *Voucher `protobuf:"bytes,65,opt,name=earlier_of_party,json=earlierOfParty,proto3" json:"earlier_of_party,omitempty"`
-	// In a recall: its root differs from the accepted one, and its output does not.
-	SameOutput bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
-	// In a recall: its output differs too, and a trusted replay is to say which is right.
-	OtherOutput bool `protobuf:"varint,68,opt,name=other_output,json=otherOutput,proto3" json:"other_output,omitempty"`
+	// In a recall: what it has delivered, if its root is not the accepted one.
+	Output Output `protobuf:"varint,1100,opt,name=output,proto3,enum=twinstep.ledger.Output" json:"output,omitempty"`
 	// When it earned its owner pay.
 	ConfirmedMs int64 `protobuf:"varint,70,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// As in its Commit. The worker may have another key by now.
@@ -1489,7 +1643,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1655,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1668,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attempt) GetId() uint64 {
@@ -1790,18 +1944,11 @@ func (x *Attempt) GetEarlierOfParty() *Voucher {
 	return nil
 }
 
-func (x *Attempt) GetSameOutput() bool {
+func (x *Attempt) GetOutput() Output {
 	if x != nil {
-		return x.SameOutput
+		return x.Output
 	}
-	return false
-}
-
-func (x *Attempt) GetOtherOutput() bool {
-	if x != nil {
-		return x.OtherOutput
-	}
-	return false
+	return Output_OUTPUT_UNSPECIFIED
 }
 
 func (x *Attempt) GetConfirmedMs() int64 {
@@ -2074,7 +2221,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2233,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2246,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -2363,7 +2510,7 @@ type ClosedRun struct {
 
 func (x *ClosedRun) Reset() {
 	*x = ClosedRun{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2522,7 @@ func (x *ClosedRun) String() string {
 func (*ClosedRun) ProtoMessage() {}
 
 func (x *ClosedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2535,7 @@ func (x *ClosedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedRun.ProtoReflect.Descriptor instead.
 func (*ClosedRun) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClosedRun) GetAttempt() uint64 {
@@ -2439,7 +2586,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2598,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2611,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Watch) GetProgram() []byte {
@@ -2514,7 +2661,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2673,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2686,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Owner) GetName() string {
@@ -2666,7 +2813,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2825,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2838,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Party) GetName() string {
@@ -2773,7 +2920,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2932,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2945,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Voucher) GetBatch() uint32 {
@@ -2863,7 +3010,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3022,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3035,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Backlog) GetWorker() uint32 {
@@ -2946,7 +3093,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3105,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3118,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Moment) GetStatements() int64 {
@@ -2999,7 +3146,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3158,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3171,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -3094,7 +3241,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04odds\x12\x13\n" +
 	"\x04legs\x18\xd8\x04 \x01(\rR\x04legsB\x16\n" +
-	"\x14_unstarted_statement\"\xf8\x0f\n" +
+	"\x14_unstarted_statement\"\xe5\r\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -3102,27 +3249,17 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x04spec\x18\x04 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12-\n" +
 	"\x05rules\x18\xcc\x03 \x01(\v2\x16.twinstep.ledger.RulesR\x05rules\x12D\n" +
 	"\x10earlier_attempts\x18\xcd\x03 \x03(\v2\x18.twinstep.ledger.AttemptR\x0fearlierAttempts\x12@\n" +
-	"\x10earlier_disputes\x18\xce\x03 \x03(\v2\x14.twinstep.v1.DisputeR\x0fearlierDisputes\x12\x1f\n" +
-	"\n" +
-	"unrepeated\x18\xcf\x03 \x01(\bR\n" +
-	"unrepeated\x124\n" +
+	"\x10earlier_disputes\x18\xce\x03 \x03(\v2\x14.twinstep.v1.DisputeR\x0fearlierDisputes\x124\n" +
 	"\battempts\x18\x05 \x03(\v2\x18.twinstep.ledger.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12+\n" +
 	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12(\n" +
-	"\x05hints\x18\xec\x04 \x03(\v2\x11.twinstep.v1.HintR\x05hints\x12!\n" +
-	"\fneeds_replay\x18\a \x01(\bR\vneedsReplay\x12\x1e\n" +
-	"\n" +
-	"all_marked\x18\x9a\x03 \x01(\bR\tallMarked\x12+\n" +
+	"\x05hints\x18\xec\x04 \x03(\v2\x11.twinstep.v1.HintR\x05hints\x120\n" +
+	"\x06replay\x18\xcc\b \x01(\x0e2\x17.twinstep.ledger.ReplayR\x06replay\x12+\n" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
-	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x18\n" +
-	"\adoubted\x18n \x01(\bR\adoubted\x12\x18\n" +
-	"\aaudited\x18o \x01(\bR\aaudited\x12\x17\n" +
-	"\x06yields\x18\x88\x04 \x01(\bR\x06yields\x125\n" +
-	"\x16attempts_before_recall\x18\xa0\x01 \x01(\rR\x14attemptsBeforeRecall\x12/\n" +
-	"\x13draws_before_recall\x18\xa1\x01 \x01(\rR\x11drawsBeforeRecall\x12$\n" +
-	"\raudit_unasked\x18\xa2\x01 \x01(\bR\fauditUnasked\x12$\n" +
-	"\ropponent_from\x18\x84\x02 \x01(\x04R\fopponentFrom\x12&\n" +
-	"\x0ewants_opponent\x18\xdc\x06 \x01(\bR\rwantsOpponent\x12)\n" +
+	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x17\n" +
+	"\x06review\x18\xcd\b \x01(\rR\x06review\x12-\n" +
+	"\x05since\x18\xce\b \x01(\v2\x16.twinstep.ledger.SinceR\x05since\x126\n" +
+	"\bobstacle\x18\xcf\b \x01(\x0e2\x19.twinstep.ledger.ObstacleR\bobstacle\x12)\n" +
 	"\x10opponent_put_off\x18\xdd\x06 \x01(\rR\x0eopponentPutOff\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
 	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x120\n" +
@@ -3133,11 +3270,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"last_state\x18\xb4\x01 \x01(\fR\tlastState\x12\x19\n" +
 	"\asampled\x18\xb5\x01 \x01(\bR\asampled\x12\x1d\n" +
-	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\x12\x1a\n" +
-	"\bgiven_up\x18\x96\x01 \x01(\bR\agivenUp\x12 \n" +
-	"\vinputs_gone\x18\xfa\x01 \x01(\bR\n" +
-	"inputsGone\x12\x1a\n" +
-	"\bstood_in\x18\x97\x01 \x01(\bR\astoodIn\x12\x17\n" +
+	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12*\n" +
 	"\x06copied\x18q \x03(\v2\x12.twinstep.v1.MountR\x06copied\x12\x16\n" +
 	"\x06run_ms\x18\x80\x05 \x01(\x03R\x05runMs\x12\x15\n" +
@@ -3146,21 +3279,20 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bleg_plan\x18\xd8\x04 \x01(\v2\x18.twinstep.ledger.LegPlanR\alegPlan\x12\x1b\n" +
 	"\x06leg_of\x18\xd9\x04 \x01(\rH\x02R\x05legOf\x88\x01\x01\x12 \n" +
 	"\vstart_freed\x18\xda\x04 \x01(\bR\n" +
-	"startFreed\x12\x17\n" +
-	"\x06pruned\x18\xb4\x06 \x01(\bR\x06pruned\x12&\n" +
-	"\x0eborrows_inputs\x18\xb5\x06 \x01(\bR\rborrowsInputs\x12$\n" +
+	"startFreed\x120\n" +
+	"\x06inputs\x18\xd0\b \x01(\x0e2\x17.twinstep.ledger.InputsR\x06inputs\x12$\n" +
 	"\routlines_gone\x18\xb6\x06 \x01(\bR\foutlinesGone\x12(\n" +
-	"\x0freplay_differed\x18\xb7\x06 \x01(\bR\x0ereplayDiffered\x12$\n" +
-	"\routput_wanted\x18\xdb\x04 \x01(\bR\foutputWanted\x12 \n" +
-	"\vstart_older\x18\xdc\x04 \x01(\bR\n" +
-	"startOlder\x12\x17\n" +
-	"\x06astray\x18\xdd\x04 \x01(\bR\x06astray\x12/\n" +
+	"\x0freplay_differed\x18\xb7\x06 \x01(\bR\x0ereplayDiffered\x12/\n" +
 	"\trestarted\x18\xde\x04 \x01(\v2\x10.twinstep.v1.LegR\trestarted\x12 \n" +
 	"\vastray_from\x18\xdf\x04 \x01(\x04R\n" +
 	"astrayFromB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statementB\t\n" +
-	"\a_leg_ofJ\x06\b\xe0\x04\x10\xe1\x04\"z\n" +
+	"\a_leg_ofJ\x04\b\a\x10\bJ\x04\bn\x10oJ\x04\bo\x10pJ\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01J\x06\b\xa0\x01\x10\xa1\x01J\x06\b\xa1\x01\x10\xa2\x01J\x06\b\xa2\x01\x10\xa3\x01J\x06\b\xfa\x01\x10\xfb\x01J\x06\b\x84\x02\x10\x85\x02J\x06\b\x9a\x03\x10\x9b\x03J\x06\b\xcf\x03\x10\xd0\x03J\x06\b\x88\x04\x10\x89\x04J\x06\b\xdb\x04\x10\xdc\x04J\x06\b\xdc\x04\x10\xdd\x04J\x06\b\xdd\x04\x10\xde\x04J\x06\b\xe0\x04\x10\xe1\x04J\x06\b\xb4\x06\x10\xb5\x06J\x06\b\xb5\x06\x10\xb6\x06J\x06\b\xdc\x06\x10\xdd\x06\"Q\n" +
+	"\x05Since\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1a\n" +
+	"\battempts\x18\x02 \x01(\rR\battempts\x12\x14\n" +
+	"\x05draws\x18\x03 \x01(\rR\x05draws\"z\n" +
 	"\aLegPlan\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x04R\x05steps\x12!\n" +
 	"\ffirst_length\x18\x02 \x01(\x04R\vfirstLength\x12\x1f\n" +
@@ -3171,22 +3303,17 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\rR\n" +
 	"commitment\x12\x12\n" +
-	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xc2\x02\n" +
+	"\x04jail\x18\x02 \x01(\rR\x04jail\"\xb1\x02\n" +
 	"\rPendingRecall\x12\x17\n" +
 	"\x06yields\x18\x88\x04 \x01(\bR\x06yields\x12\x18\n" +
 	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
 	"\bchecking\x18\x02 \x01(\bR\bchecking\x12\x16\n" +
 	"\x06replay\x18\x03 \x01(\bR\x06replay\x12!\n" +
-	"\fonly_audited\x18\x04 \x01(\bR\vonlyAudited\x12\x1f\n" +
-	"\vinputs_gone\x18\x05 \x01(\bR\n" +
-	"inputsGone\x12\x19\n" +
-	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\x12\x1f\n" +
-	"\n" +
-	"unrepeated\x18\xcc\x03 \x01(\bR\n" +
-	"unrepeated\x12\x1b\n" +
+	"\fonly_audited\x18\x04 \x01(\bR\vonlyAudited\x126\n" +
+	"\bobstacle\x18\xcc\b \x01(\x0e2\x19.twinstep.ledger.ObstacleR\bobstacle\x12\x1b\n" +
 	"\x06leg_of\x18\xd8\x04 \x01(\rH\x00R\x05legOf\x88\x01\x01\x12\"\n" +
 	"\fawaits_start\x18\xd9\x04 \x01(\bR\vawaitsStartB\t\n" +
-	"\a_leg_of\"\xd4\x01\n" +
+	"\a_leg_ofJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\xcc\x03\x10\xcd\x03\"\xd4\x01\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +
@@ -3196,7 +3323,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xe1\x12\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xdb\x12\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3240,10 +3367,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06marked\x18\x9a\x03 \x01(\bR\x06marked\x12\x16\n" +
 	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
 	"\x11earlier_of_worker\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\x0fearlierOfWorker\x12B\n" +
-	"\x10earlier_of_party\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfParty\x12\x1f\n" +
-	"\vsame_output\x18C \x01(\bR\n" +
-	"sameOutput\x12!\n" +
-	"\fother_output\x18D \x01(\bR\votherOutput\x12!\n" +
+	"\x10earlier_of_party\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfParty\x120\n" +
+	"\x06output\x18\xcc\b \x01(\x0e2\x17.twinstep.ledger.OutputR\x06output\x12!\n" +
 	"\fconfirmed_ms\x18F \x01(\x03R\vconfirmedMs\x12\x1c\n" +
 	"\tsignature\x18P \x01(\fR\tsignature\x12\x10\n" +
 	"\x03key\x18Q \x01(\fR\x03key\x12\x1d\n" +
@@ -3279,7 +3404,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRoot\x12\"\n" +
 	"\flate_outline\x18\xe6\x04 \x01(\fR\vlateOutline\x12+\n" +
 	"\x11late_root_refuted\x18\xe7\x04 \x01(\bR\x0flateRootRefutedB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14J\x06\b\xe5\x04\x10\xe6\x04\"\xb3\t\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14J\x04\bC\x10DJ\x04\bD\x10EJ\x06\b\xe5\x04\x10\xe6\x04\"\xb3\t\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3386,7 +3511,26 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\rR\x05ended*\xbf\x01\n" +
+	"\x05ended\x18\x02 \x01(\rR\x05ended*\xb5\x01\n" +
+	"\x06Replay\x12\x16\n" +
+	"\x12REPLAY_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rREPLAY_MARKED\x10\x01\x12\x13\n" +
+	"\x0fREPLAY_UPGRADED\x10\x02\x12\x14\n" +
+	"\x10REPLAY_REQUESTED\x10\x03\x12\x10\n" +
+	"\fREPLAY_ALIKE\x10\x04\x12\x19\n" +
+	"\x15REPLAY_TRUST_IN_DOUBT\x10\x05\x12\x13\n" +
+	"\x0fREPLAY_DEFEATED\x10\x06\x12\x13\n" +
+	"\x0fREPLAY_STOOD_IN\x10\a*\x88\x01\n" +
+	"\bObstacle\x12\x18\n" +
+	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11OBSTACLE_GIVEN_UP\x10\x01\x12\x17\n" +
+	"\x13OBSTACLE_UNREPEATED\x10\x02\x12\x18\n" +
+	"\x14OBSTACLE_OLDER_START\x10\x03\x12\x18\n" +
+	"\x14OBSTACLE_INPUTS_GONE\x10\x04*H\n" +
+	"\x06Inputs\x12\x16\n" +
+	"\x12INPUTS_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rINPUTS_PRUNED\x10\x01\x12\x13\n" +
+	"\x0fINPUTS_BORROWED\x10\x02*\xbf\x01\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPURPOSE_DISPUTE\x10\x01\x12\x14\n" +
@@ -3395,7 +3539,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x0fPURPOSE_WITNESS\x10\x04\x12\x13\n" +
 	"\x0fPURPOSE_OPENING\x10\x05\x12\x12\n" +
 	"\x0ePURPOSE_NAMING\x10\x06\x12\x1a\n" +
-	"\x16PURPOSE_EARLY_DELIVERY\x10\aB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\x16PURPOSE_EARLY_DELIVERY\x10\a*C\n" +
+	"\x06Output\x12\x16\n" +
+	"\x12OUTPUT_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vOUTPUT_SAME\x10\x01\x12\x10\n" +
+	"\fOUTPUT_OTHER\x10\x02B=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_state_proto_rawDescOnce sync.Once
@@ -3409,92 +3557,103 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_state_proto_rawDescData
 }
 
-var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinstep_ledger_state_proto_goTypes = []any{
-	(Purpose)(0),            // 0: twinstep.ledger.Purpose
-	(*Batch)(nil),           // 1: twinstep.ledger.Batch
-	(*Job)(nil),             // 2: twinstep.ledger.Job
-	(*LegPlan)(nil),         // 3: twinstep.ledger.LegPlan
-	(*Rules)(nil),           // 4: twinstep.ledger.Rules
-	(*PendingRecall)(nil),   // 5: twinstep.ledger.PendingRecall
-	(*Draw)(nil),            // 6: twinstep.ledger.Draw
-	(*Attempt)(nil),         // 7: twinstep.ledger.Attempt
-	(*Worker)(nil),          // 8: twinstep.ledger.Worker
-	(*ClosedRun)(nil),       // 9: twinstep.ledger.ClosedRun
-	(*Watch)(nil),           // 10: twinstep.ledger.Watch
-	(*Owner)(nil),           // 11: twinstep.ledger.Owner
-	(*Party)(nil),           // 12: twinstep.ledger.Party
-	(*Voucher)(nil),         // 13: twinstep.ledger.Voucher
-	(*Backlog)(nil),         // 14: twinstep.ledger.Backlog
-	(*Moment)(nil),          // 15: twinstep.ledger.Moment
-	(*Milestone)(nil),       // 16: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 17: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 18: twinstep.v1.Program
-	(*v1.Spec)(nil),         // 19: twinstep.v1.Spec
-	(*v1.Odds)(nil),         // 20: twinstep.v1.Odds
-	(*v1.Dispute)(nil),      // 21: twinstep.v1.Dispute
-	(*v1.Hint)(nil),         // 22: twinstep.v1.Hint
-	(*v1.Result)(nil),       // 23: twinstep.v1.Result
-	(v1.Recall)(0),          // 24: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 25: twinstep.v1.Mount
-	(*v1.Leg)(nil),          // 26: twinstep.v1.Leg
-	(v1.AttemptState)(0),    // 27: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 28: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 29: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 30: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 31: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 32: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 33: twinstep.v1.Opened
-	(v1.Hold)(0),            // 34: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 35: twinstep.v1.Admission
+	(Replay)(0),             // 0: twinstep.ledger.Replay
+	(Obstacle)(0),           // 1: twinstep.ledger.Obstacle
+	(Inputs)(0),             // 2: twinstep.ledger.Inputs
+	(Purpose)(0),            // 3: twinstep.ledger.Purpose
+	(Output)(0),             // 4: twinstep.ledger.Output
+	(*Batch)(nil),           // 5: twinstep.ledger.Batch
+	(*Job)(nil),             // 6: twinstep.ledger.Job
+	(*Since)(nil),           // 7: twinstep.ledger.Since
+	(*LegPlan)(nil),         // 8: twinstep.ledger.LegPlan
+	(*Rules)(nil),           // 9: twinstep.ledger.Rules
+	(*PendingRecall)(nil),   // 10: twinstep.ledger.PendingRecall
+	(*Draw)(nil),            // 11: twinstep.ledger.Draw
+	(*Attempt)(nil),         // 12: twinstep.ledger.Attempt
+	(*Worker)(nil),          // 13: twinstep.ledger.Worker
+	(*ClosedRun)(nil),       // 14: twinstep.ledger.ClosedRun
+	(*Watch)(nil),           // 15: twinstep.ledger.Watch
+	(*Owner)(nil),           // 16: twinstep.ledger.Owner
+	(*Party)(nil),           // 17: twinstep.ledger.Party
+	(*Voucher)(nil),         // 18: twinstep.ledger.Voucher
+	(*Backlog)(nil),         // 19: twinstep.ledger.Backlog
+	(*Moment)(nil),          // 20: twinstep.ledger.Moment
+	(*Milestone)(nil),       // 21: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 22: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 23: twinstep.v1.Program
+	(*v1.Spec)(nil),         // 24: twinstep.v1.Spec
+	(*v1.Odds)(nil),         // 25: twinstep.v1.Odds
+	(*v1.Dispute)(nil),      // 26: twinstep.v1.Dispute
+	(*v1.Hint)(nil),         // 27: twinstep.v1.Hint
+	(*v1.Result)(nil),       // 28: twinstep.v1.Result
+	(v1.Recall)(0),          // 29: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 30: twinstep.v1.Mount
+	(*v1.Leg)(nil),          // 31: twinstep.v1.Leg
+	(v1.AttemptState)(0),    // 32: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 33: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 34: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 35: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 36: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 37: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 38: twinstep.v1.Opened
+	(v1.Hold)(0),            // 39: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 40: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	17, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	18, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	19, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
-	20, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	19, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
-	4,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
-	7,  // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
-	21, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
-	7,  // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	21, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	6,  // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	22, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
-	23, // 12: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	24, // 13: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	25, // 14: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	3,  // 15: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
-	26, // 16: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
-	27, // 17: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	28, // 18: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 19: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	29, // 20: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	28, // 21: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	29, // 22: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	30, // 23: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	31, // 24: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	13, // 25: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	13, // 26: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	15, // 27: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	32, // 28: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	33, // 29: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	34, // 30: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	10, // 31: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	13, // 32: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	35, // 33: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	13, // 34: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	9,  // 35: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
-	13, // 36: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	13, // 37: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	15, // 38: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	13, // 39: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	22, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	23, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	24, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
+	25, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	24, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	9,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
+	12, // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
+	26, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	12, // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
+	26, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	11, // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
+	27, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
+	0,  // 12: twinstep.ledger.Job.replay:type_name -> twinstep.ledger.Replay
+	28, // 13: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	29, // 14: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	7,  // 15: twinstep.ledger.Job.since:type_name -> twinstep.ledger.Since
+	1,  // 16: twinstep.ledger.Job.obstacle:type_name -> twinstep.ledger.Obstacle
+	30, // 17: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	8,  // 18: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
+	2,  // 19: twinstep.ledger.Job.inputs:type_name -> twinstep.ledger.Inputs
+	31, // 20: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
+	1,  // 21: twinstep.ledger.PendingRecall.obstacle:type_name -> twinstep.ledger.Obstacle
+	32, // 22: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	33, // 23: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	3,  // 24: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	34, // 25: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	33, // 26: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	34, // 27: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	35, // 28: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	36, // 29: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	18, // 30: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	18, // 31: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	4,  // 32: twinstep.ledger.Attempt.output:type_name -> twinstep.ledger.Output
+	20, // 33: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	37, // 34: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	38, // 35: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	39, // 36: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	15, // 37: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	18, // 38: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	40, // 39: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	18, // 40: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	14, // 41: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
+	18, // 42: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	18, // 43: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	20, // 44: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	18, // 45: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -3504,16 +3663,16 @@ func file_twinstep_ledger_state_proto_init() {
 	}
 	file_twinstep_ledger_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[4].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[6].OneofWrappers = []any{}
-	file_twinstep_ledger_state_proto_msgTypes[10].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[7].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   16,
+			NumEnums:      5,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
