@@ -18,7 +18,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Tell drift from a fault by declared sums](drift.md) | It costs 4 bytes a step. A tolerance would hide flipped bits. |
 | [Two machines that drift alike where nobody looks are a limit](drifting-alike.md) | By argument. The only full fix, a replay of every job, has a ratio of 5.02. |
 | [A job says what it wants](wants.md) | One rule in place of ten, with the same store after every recorded entry. |
-| [Only the game writes a job](one-writer.md) | Events, effects, phases and the reasons of a recall, with the same store. What the next change of the record should merge. |
+| [Only the game writes a job](one-writer.md) | Events, effects, phases and the reasons of a recall, with the same store. |
+| [The record holds reasons](the-stored-record.md) | A job has 6 booleans where it had 22, through one conversion. What differs on purpose, and what was not worth merging. |
 | [Judge a silent worker from its outline](absence.md) | No job of 1,600 needed a trusted replay, where 63% had. |
 | [A failure is a result](failures.md) | 100 failing jobs took no trusted replay, where they took 100. |
 | [A state with files is the digest of a tree of chunks](files.md) | 128 MiB of untouched files add 1% to the evidence. |

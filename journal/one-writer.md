@@ -73,9 +73,9 @@ There are more lines, and not fewer. The effects and their `switch` are 290 of t
 | disputed | 382 µs, 376 to 414 | 386 µs, 363 to 425 |
 | allocations: calm, disputed | 451, 1,068 | 450, 1,062 |
 
-## What stands in the way now
+## What stood in the way
 
-The stored record still has the old shape, and equal bytes forbade the merges below. Each needs the one conversion.
+The stored record still had the old shape, and equal bytes forbade the merges below. [The next step](the-stored-record.md) made most of them.
 
 | today | then |
 | --- | --- |

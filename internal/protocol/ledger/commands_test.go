@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -39,6 +40,15 @@ func playEveryCommand(t *testing.T, seed uint64) {
 	y := &yard{t: t, Table: NewTable(func(error) {})}
 	y.Keyed = true
 	y.checkShortcutsAlways()
+	checkShortcuts := y.Applied
+	y.Applied = func(e ledger.Entry, changes ledger.Changes) {
+		checkShortcuts(e, changes)
+		for _, job := range changes.Jobs {
+			if strings.Contains(job.Result.GetReason(), "has not been heard") && job.Obstacle != game.GivenUp {
+				t.Fatal("the report would not know that its checks were given up:", Describe(job))
+			}
+		}
+	}
 	exe, legs := r.IntN(2) == 0, r.IntN(3) == 0
 	if legs && r.IntN(2) == 0 {
 		y.StartBytes = 40_000

@@ -38,6 +38,12 @@ func (l *Ledger) CheckShortcuts(store Writer) error {
 			return fmt.Errorf("open job %v has no want, nothing under way and no block: %v", id, job)
 		}
 	}
+	for _, b := range l.inOrder {
+		searches := slices.DeleteFunc(b.OpenJobs(), func(job *ledgerpb.Job) bool { return !game.SeeksOpponent(job) })
+		if len(searches) != int(b.WantedOpponents) {
+			return fmt.Errorf("batch %d counts %d searches, and has %d", b.Id, b.WantedOpponents, len(searches))
+		}
+	}
 	t := &tx{Ledger: l, store: store}
 	for id, was := range ReadPendingRecalls(store, 0) {
 		// One with a run or a question is settled again when that ends.

@@ -56,6 +56,23 @@ func (w *watch) runsOf(steps uint64) func() *pb.Spec {
 	return func() *pb.Spec { return w.spec(steps) }
 }
 
+func TestAJobSaysWhyItNeedsAReplay(t *testing.T) {
+	for _, c := range []struct {
+		driftsAt int
+		share    float64
+		want     game.Reason
+	}{{1, 0, game.AllMarked}, {0, 1, game.ReplayRequested}, {0, 0.999999, game.DrawnForReferee}} {
+		w := newWatch(t)
+		if c.driftsAt > 0 {
+			w.drift(c.driftsAt)
+		}
+		job := w.finish(w.open(&pb.BatchOptions{BothAtOnce: true, TrustedShare: c.share}, w.spec(shortRun)), w.ada, w.bob)
+		if got := w.Wants(job).Foremost(); got.Kind != game.Replay || got.Why != c.want {
+			t.Errorf("it says %q, and not %q", got.Why, c.want)
+		}
+	}
+}
+
 func TestReplaysGrowWithTheDriftsAndNotWithTheJobs(t *testing.T) {
 	for _, c := range []struct {
 		name         string
