@@ -41,7 +41,7 @@ func initCommand(a *cli.App) *cobra.Command {
 		Use:   "init DIR --nodes HOST:PORT,...",
 		Short: "Write the configuration of a new cluster",
 		Long: `Makes a new cluster's CA, and writes node-1.conf, node-2.conf, ... and admin.token in
-DIR. All of them are secret. A cluster has 1, 3 or 5 nodes, and each may use its
+DIR. All of them are secret. A cluster has 1, 3, 5 or 7 nodes, and each may use its
 port and the nine after it.
 
 Start the nodes within a day. After that, they take empty disks for lost ones.`,
@@ -161,7 +161,7 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it has the right ledger, switch that node off first, and then start this one.")
 			case errors.Is(err, rollback.ErrBehind):
 				return cli.Exit(err, cli.ExitBadInput, "Start on the right disks, or restore a backup. To keep this ledger and give up what it lacks, switch off any other, and "+
-					"start every node once with --lost "+"1,2,3,4,5"[:2*len(cfg.Nodes)-1]+".")
+					"start every node once with --lost "+replica.EveryNode(len(cfg.Nodes))+".")
 			case ctx.Err() == nil || !errors.Is(err, context.Canceled):
 				return err
 			}

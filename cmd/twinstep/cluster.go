@@ -40,7 +40,7 @@ func clusterNodesCommand(a *cli.App) *cobra.Command {
 		Use:   "nodes DIR HOST:PORT,...",
 		Short: "Add nodes, or give a node a new address",
 		Long: `Rewrites the files that init wrote in DIR. Give the addresses of all the nodes, in their
-order. Either add some at the end, to make three or five, or change one, for a machine
+order. Either add some at the end, to make 3, 5 or 7, or change one, for a machine
 that replaces a node at another address.
 
 The cluster grows when every node runs on its new file. It pauses while the old nodes restart,

@@ -72,7 +72,7 @@ func (n *node) openToUsers(ctx context.Context) {
 // whyClosed says what a node that has caught up waits for, before it serves users. It
 // names --lost only once the wait that ends by itself is over, since that can give writes up.
 func (n *node) whyClosed() string {
-	everyNode := "1,2,3,4,5"[:2*len(n.cfg.Nodes)-1]
+	everyNode := replica.EveryNode(len(n.cfg.Nodes))
 	if n.revoked.Awaited() {
 		return "waiting for the bucket, which may list revoked tokens that only the lost nodes knew of; " +
 			"to go on without it, start every node once with --lost " + everyNode + ", which ends every token if most machines are new"

@@ -21,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 	"github.com/twinstep/twinstep/internal/storage/durable"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/storage/textfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -41,7 +42,7 @@ type Config struct {
 
 	// Moves has a number for each node that has changed its address. Each change raises it,
 	// and the other nodes then ignore a machine that has a lower one.
-	Moves [5]int64 `json:"moves,omitzero"`
+	Moves replica.Moves `json:"moves,omitzero"`
 	// Retired is ignored. Earlier releases wrote it, and their files must load.
 	Retired []string `json:"retired,omitempty"`
 
@@ -187,8 +188,8 @@ func (c *Config) checkBucket() error {
 }
 
 func checkNodes(nodes []string) error {
-	if !slices.Contains([]int{1, 3, 5}, len(nodes)) {
-		return fmt.Errorf("%w: a cluster has 1, 3 or 5 nodes, not %d", ErrBad, len(nodes))
+	if err := replica.CheckSize(len(nodes)); err != nil {
+		return fmt.Errorf("%w: %w", ErrBad, err)
 	}
 	for i, node := range nodes {
 		host, port := splitAddress(node)

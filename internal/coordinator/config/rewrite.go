@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/storage/durable"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
 // SetNodes puts the addresses of all the nodes in the files that Init wrote in dir, and returns
@@ -38,7 +39,7 @@ func SetNodes(dir string, nodes []string) (before []string, err error) {
 
 // afterMoves raises the number of a node whose address changes. It takes the time, so that
 // the number also rises if the files are a copy from before an earlier move.
-func afterMoves(moves [5]int64, before, after []string) [5]int64 {
+func afterMoves(moves replica.Moves, before, after []string) replica.Moves {
 	for i := range before {
 		if before[i] != after[i] && len(before) > 1 { // a lone node shares no majority
 			moves[i] = max(moves[i]+1, time.Now().Unix())
@@ -68,7 +69,7 @@ func rewrite(dir string, token identity.Token, before []string) error {
 	}
 	path := func(node int) string { return filepath.Join(dir, fmt.Sprintf("node-%d.conf", node)) }
 	files := map[string][]byte{}
-	var moves [5]int64
+	var moves replica.Moves
 	for node := 1; node <= len(token.Nodes); node++ {
 		model := node
 		if node > len(before) {

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
 	"github.com/twinstep/twinstep/internal/testbed/memdisk"
 	"github.com/twinstep/twinstep/internal/testbed/memnet"
 )
@@ -92,7 +93,7 @@ type testNode struct {
 	fault    atomic.Pointer[func(errorfs.Op) error]
 	address  atomic.Pointer[string]
 	peers    []string
-	cutFrom  [6]atomic.Bool // by node: its calls to this one hang
+	cutFrom  [store.MaxNodes + 1]atomic.Bool // by node: its calls to this one hang
 }
 
 func newCluster(t testing.TB, size int) *testCluster {

@@ -25,7 +25,7 @@ func TestConfirmedWritesSurviveRandomFaults(t *testing.T) {
 	if thorough {
 		faults = 150
 	}
-	for _, size := range []int{3, 5} {
+	for _, size := range []int{3, 5, 7} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
 			onFakeClock(t, func(t *testing.T) { playRandomFaults(t, size, faults) })
 		})

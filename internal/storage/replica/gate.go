@@ -170,7 +170,7 @@ func whyNoted(history string, nodes int) string {
 	if history == "" {
 		why = "every disk is empty, but the cluster has run before, or its files are over a day old"
 	}
-	return why + "; start on the right disks, or restore a backup; to give up what is missing, start every node once with --lost " + "1,2,3,4,5"[:2*nodes-1]
+	return why + "; start on the right disks, or restore a backup; to give up what is missing, start every node once with --lost " + EveryNode(nodes)
 }
 
 // behind lists the nodes that know nothing of a committed entry. One of them had it.

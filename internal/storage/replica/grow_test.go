@@ -32,8 +32,11 @@ func startSmall(t *testing.T, from, to int) *testCluster {
 func TestGrowingLosesNoWriteWhateverTheOrderOfStartsAndCrashes(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for seed := range uint64(9) {
+	for seed := range uint64(12) {
 		size := [][2]int{{1, 3}, {1, 5}, {3, 5}}[seed%3]
+		if seed >= 9 {
+			size = [][2]int{{1, 7}, {3, 7}, {5, 7}}[seed%3]
+		}
 		t.Run(fmt.Sprint(size, "seed ", seed), func(t *testing.T) {
 			onFakeClock(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))

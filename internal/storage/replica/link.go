@@ -28,8 +28,8 @@ type request struct {
 	Nodes    int // in the caller's configuration
 	History  string
 	Seats    store.Seats
-	Address  string   // the caller's own,
-	Moves    [5]int64 // and these, as its configuration has them
+	Address  string // the caller's own,
+	Moves    Moves  // and these, as its configuration has them
 	// When the caller made this request, and the latest such time that it has had from
 	// the other node. Each is compared only with the clock that it came from.
 	Sent, Heard time.Duration

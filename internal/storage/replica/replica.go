@@ -1,4 +1,4 @@
-// Package replica keeps a deterministic state machine alike on 1, 3 or 5 nodes. It
+// Package replica keeps a deterministic state machine alike on 1, 3, 5 or 7 nodes. It
 // knows nothing of jobs.
 //
 // Any node takes a proposal and passes it to the leader, who orders it in a Raft
@@ -16,7 +16,7 @@
 //   - progress.go tells the followers of each commit at once.
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
 //   - version.go keeps nodes with different rules apart, and upgrades a disk; together.go waits until every node can.
-//   - grow.go takes a cluster from 1 node to 3 or 5, or from 3 to 5.
+//   - grow.go takes a cluster to any larger size.
 //   - seat.go keeps a machine out once its node has moved to another, and rival.go lets nodes of different histories see each other.
 //   - damage.go looks for damage to the disk, and rebuilds a damaged one from the others.
 package replica
@@ -46,7 +46,7 @@ type Config struct {
 	Cluster      string   // names the cluster, such as by its CA's pin; a disk with another name is refused
 	Node         int      // counts from 1
 	Peers        []string // host:port of every node, this one included; their number may grow
-	Moves        [5]int64 // for each node, a number that rises when its address changes
+	Moves        Moves
 	Dir          string
 	StateVersion int // of the state machine's rules; it rises with any change to what Apply does
 	Convert      Conversion
@@ -213,9 +213,9 @@ func open(cfg Config, m StateMachine, tuning tuning) (*Replica, error) {
 
 func (c Config) check() error {
 	outside := func(node int) bool { return node < 1 || node > len(c.Peers) }
-	switch {
-	case !slices.Contains([]int{1, 3, 5}, len(c.Peers)):
-		return fmt.Errorf("a cluster has 1, 3 or 5 nodes, not %d", len(c.Peers))
+	switch err := CheckSize(len(c.Peers)); {
+	case err != nil:
+		return err
 	case outside(c.Node):
 		return fmt.Errorf("there is no node %d in a cluster of %d", c.Node, len(c.Peers))
 	case slices.ContainsFunc(c.Override, outside):

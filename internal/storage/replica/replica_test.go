@@ -19,7 +19,7 @@ const aWhile = 1500 * time.Millisecond
 
 func TestEveryNodeTakesWritesAndSurvivesLosingPowerTogether(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{1, 3, 5} {
+	for _, size := range []int{1, 3, 5, 7} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
 			onFakeClock(t, func(t *testing.T) {
 				c := startCluster(t, size)

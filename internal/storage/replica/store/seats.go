@@ -19,8 +19,11 @@ func (c Claim) Before(other Claim) bool {
 	return cmp.Or(cmp.Compare(c.Move, other.Move), cmp.Compare(c.Start, other.Start)) < 0
 }
 
+// MaxNodes is the size of the largest cluster.
+const MaxNodes = 7
+
 // Seats has a claim for each node.
-type Seats [5]Claim
+type Seats [MaxNodes]Claim
 
 // Seats returns the latest claims that this disk has seen.
 func (l *Log) Seats() Seats { return *l.seats.Load() }
