@@ -2,6 +2,8 @@ package crowd
 
 import (
 	"context"
+	"encoding/json"
+	"io"
 	"sync"
 	"time"
 
@@ -49,11 +51,20 @@ func (p belled) Run(ctx context.Context, job trace.Job, traceFile trace.File, pr
 	return root, err
 }
 
-// An Event is what a worker tells of a stream, or that it has [Finished] a run. Whoever is told adds the worker and the time.
+// An Event is what a worker tells of a stream or a run. A [Teller] adds the worker and the time.
 type Event struct {
-	Worker    string
-	At        time.Time
-	What, Why string
+	Worker string
+	At     time.Time
+	What   string
+	Why    string `json:",omitempty"`
+}
+
+// Teller returns a function that writes a worker's events to w, as lines of JSON.
+func Teller(worker string, w io.Writer) func(Event) {
+	return func(e Event) {
+		e.Worker, e.At = worker, time.Now().Truncate(time.Millisecond)
+		json.NewEncoder(w).Encode(e)
+	}
 }
 
 // The events of a stream.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"sync"
 	"time"
@@ -130,4 +131,13 @@ func Honest(prefix string, n int) []Member {
 		members[i] = Member{Name: fmt.Sprint(prefix, "-", i+1), Owner: fmt.Sprint("drill-", ownerInTurn[i%len(ownerInTurn)])}
 	}
 	return members
+}
+
+// OwnerOf numbers the owner of one of so many workers. Every owner has a worker, and the others are
+// shared unevenly: the first of 1,000 owners has 3% of them.
+func OwnerOf(worker, workers, owners int) int {
+	if worker < owners {
+		return worker
+	}
+	return int(float64(owners) * math.Pow(float64(worker-owners)/float64(workers-owners), 2))
 }

@@ -4,8 +4,8 @@
 // the cluster. Whatever else it checks, it ends by checking what the lab saw against the five promises (package
 // promise). The honest code knows nothing of any of this.
 //
-// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [Herd], [RealTime], [Siege], [Misfits], [Batches]
-// and [Recalls], each in a file of its own. lab.go has the moves that they share.
+// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [Herd], [Fleet], [RealTime], [Siege], [Misfits],
+// [Batches] and [Recalls], each in a file of its own. lab.go has the moves that they share.
 package drill
 
 import (
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -37,7 +38,7 @@ type Stage struct {
 	Binary string // twinstep itself
 	Nodes  int
 	// Token, if set, is an operator's for a cluster that is already running.
-	// Only [Load] can use one.
+	// Only [Load] and [Fleet] can use one.
 	Token string
 	// Say tells what is happening, and what was measured.
 	Say func(format string, args ...any)
@@ -106,6 +107,30 @@ func (r *rehearsal) startCluster(ctx context.Context, edits ...func(*config.Conf
 		return err
 	}
 	r.Token, r.client = r.cluster.Token, r.cluster.Client
+	return nil
+}
+
+// joinOrStartCluster returns a new name for the drill's batches and workers, since a cluster that is not ours may have seen it before.
+func (r *rehearsal) joinOrStartCluster(ctx context.Context, drill string) (run string, err error) {
+	if r.Token == "" {
+		err = r.startCluster(ctx)
+	} else if r.client, err = client.New(r.Token); err == nil {
+		context.AfterFunc(ctx, r.client.Close)
+	}
+	return fmt.Sprintf("%s-%06x", drill, rand.IntN(1<<24)), err
+}
+
+// rehearseRuns restarts the nodes in turn, and tells them how long a run takes.
+func (r *rehearsal) rehearseRuns(ctx context.Context, run time.Duration) error {
+	for _, node := range r.cluster.Coordinators {
+		node.Kill()
+		if err := node.Start("--rehearsed-run", run.String()); err != nil {
+			return err
+		}
+		if _, err := r.cluster.Healthy(ctx); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

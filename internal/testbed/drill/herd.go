@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -67,10 +66,7 @@ func HostHerd(ctx context.Context, file, dir string, events io.Writer, log *slog
 	})
 	workers := crowd.Crowd{Dir: dir, Arrival: host.Arrival, Log: log}
 	for name, token := range host.Tokens {
-		tell := func(e crowd.Event) {
-			e.Worker, e.At = name, time.Now()
-			json.NewEncoder(events).Encode(e)
-		}
+		tell := crowd.Teller(name, events)
 		workers.Members = append(workers.Members, crowd.Member{
 			Name: name, Owner: token, Token: token,
 			Wrap:   crowd.WatchStreams(tell),
@@ -166,24 +162,11 @@ func (h Herd) shareCores(ctx context.Context, r *rehearsal) ([]int, error) {
 	}
 	for _, node := range r.cluster.Coordinators {
 		node.Cores, cores = cores[:h.NodeCores], cores[h.NodeCores:]
-		node.Kill()
-		if err := node.Start("--rehearsed-run", h.Run.String()); err != nil {
-			return nil, err
-		}
-		if _, err := r.cluster.Healthy(ctx); err != nil {
-			return nil, err
-		}
 	}
-	return cores, nil
+	return cores, r.rehearseRuns(ctx, h.Run)
 }
 
-// ownerOf gives every owner a worker, and shares the others unevenly: the first of 1,000 owners has 3% of them.
-func (h Herd) ownerOf(worker int) int {
-	if worker < h.Owners {
-		return worker
-	}
-	return int(float64(h.Owners) * math.Pow(float64(worker-h.Owners)/float64(h.Workers-h.Owners), 2))
-}
+func (h Herd) ownerOf(worker int) int { return crowd.OwnerOf(worker, h.Workers, h.Owners) }
 
 func (h Herd) register(ctx context.Context, operator *client.Client) (tokens []string, err error) {
 	slots, tokens := make([]uint32, h.Owners), make([]string, h.Owners)

@@ -8,12 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 )
 
 const (
-	// A worker needs a socket, a lock and a file or two, and many systems allow
+	// A worker needs a socket, a lock and a file or so for each slot, and many systems allow
 	// a process little over 10,000 descriptors.
 	workersPerHost = 2500
 	minHosts       = 4
@@ -35,17 +34,11 @@ func unevenSize() (nx, ny int, steps uint64) {
 	return 4 + rand.IntN(13), 4 + rand.IntN(13), uint64(math.Exp2(5 + 4*rand.Float64()))
 }
 
-func (l Load) play(ctx context.Context, r *rehearsal) (err error) {
-	if r.Token == "" {
-		err = r.startCluster(ctx)
-	} else if r.client, err = client.New(r.Token); err == nil {
-		defer r.client.Close()
-	}
+func (l Load) play(ctx context.Context, r *rehearsal) error {
+	run, err := r.joinOrStartCluster(ctx, "load")
 	if err != nil {
 		return err
 	}
-	// A cluster that is not ours may have seen this drill before.
-	run := fmt.Sprintf("load-%06x", rand.IntN(1<<24))
 	if err := r.gather(ctx, run, l.Workers, l.Others); err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ const (
 type spell struct {
 	took       time.Duration
 	cores      float64 // of all nodes that answered at both ends
+	busiest    float64 // of those
 	silent     int     // the other nodes
 	elections  uint64
 	answers    []time.Duration // sorted
@@ -50,10 +51,11 @@ func (r *rehearsal) observe(ctx context.Context, batch string, over <-chan time.
 	after := r.client.Nodes(ctx)
 	s.took, s.elections = time.Since(began), latestTerm(after)-min(latestTerm(before), latestTerm(after))
 	for i, n := range after {
-		if was := before[i].Status; was == nil || n.Status == nil {
+		if was := before[i].Status; was == nil || n.Status == nil || n.Status.CpuMs < was.CpuMs {
 			s.silent++
 		} else {
-			s.cores += float64(n.Status.CpuMs-was.CpuMs) / float64(s.took.Milliseconds())
+			cores := float64(n.Status.CpuMs-was.CpuMs) / float64(s.took.Milliseconds())
+			s.cores, s.busiest = s.cores+cores, max(s.busiest, cores)
 		}
 	}
 	return s, ctx.Err()
@@ -76,7 +78,7 @@ func latestTerm(nodes []client.Node) (term uint64) {
 }
 
 func (s spell) String() string {
-	text := fmt.Sprintf("in %.0f s the nodes used %.2f cores, and held %d elections", s.took.Seconds(), s.cores, s.elections)
+	text := fmt.Sprintf("in %.0f s the nodes used %.2f cores (the busiest %.2f), and held %d elections", s.took.Seconds(), s.cores, s.busiest, s.elections)
 	if s.silent > 0 {
 		text += fmt.Sprintf(" (%d did not say)", s.silent)
 	}

@@ -22,8 +22,8 @@ import (
 // Drill returns `twinstep drill`.
 func Drill(a *cli.App) *cobra.Command {
 	command := cli.Parent("drill", "Rehearse faults and load, and check the promises",
-		disputesCommand(), stormCommand(), disksCommand(), chaosCommand(), rehearsalCommand(), attackCommand(), loadCommand(a), hostCommand(a), herdCommand(), herdHostCommand(),
-		misfitsCommand(), batchesCommand(), recallsCommand())
+		disputesCommand(), stormCommand(), disksCommand(), chaosCommand(), rehearsalCommand(), attackCommand(), loadCommand(a), fleetCommand(a), hostCommand(a),
+		herdCommand(), herdHostCommand(), misfitsCommand(), batchesCommand(), recallsCommand())
 	command.Hidden = true // docs/recovery.md leads those who need it here
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
