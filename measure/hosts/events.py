@@ -21,7 +21,8 @@ class Event(NamedTuple):
 
 def read(files: Iterable[Path], zero: datetime) -> list[Event]:
     """Sorts by time alone, so that one worker's events of the same millisecond keep their order."""
-    lines = (json.loads(line) for file in files for line in (gzip.open if file.suffix == ".gz" else open)(file, "rt") if line.endswith("\n"))
+    texts = (gzip.decompress(file.read_bytes()) if file.suffix == ".gz" else file.read_bytes() for file in files)
+    lines = (json.loads(line) for text in texts for line in text.splitlines() if line.endswith(b"}"))
     return sorted((Event((datetime.fromisoformat(e["At"]) - zero).total_seconds(), e["Worker"], e["What"], e.get("Why", "")) for e in lines), key=lambda e: e.at_s)
 
 
