@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"math/bits"
 	"slices"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -22,15 +23,32 @@ func (g Layout) sections() (sections []Span) {
 	if g.toExit {
 		return g.exitSections()
 	}
-	size := uint64(1)
-	for size*maxEvenSections < g.stretches() {
-		size *= 2
-	}
-	for first := uint64(0); first < g.stretches(); {
-		next := min(first+min(max(first, 1), size), g.stretches())
-		sections, first = append(sections, Span{first, next - 1}), next
+	for leaves, exists := g.section(0); exists; leaves, exists = g.section(len(sections)) {
+		sections = append(sections, leaves)
 	}
 	return sections
+}
+
+// section returns one of those, and does not work out the others.
+func (g Layout) section(i int) (leaves Span, exists bool) {
+	if g.toExit {
+		if all := g.exitSections(); i < len(all) {
+			return all[i], true
+		}
+		return Span{}, false
+	}
+	stretches := g.stretches()
+	doublings := bits.Len64((stretches - 1) / maxEvenSections)
+	first := func(i int) uint64 {
+		if i <= doublings {
+			return 1 << i >> 1
+		}
+		return uint64(i-doublings) << doublings
+	}
+	if i > doublings+maxEvenSections || first(i) >= stretches {
+		return Span{}, false
+	}
+	return Span{first(i), min(first(i+1), stretches) - 1}, true
 }
 
 // Sections returns the states of each section, in order.

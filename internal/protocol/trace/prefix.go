@@ -34,8 +34,9 @@ func (p Prefix) Fits(spec *pb.Spec) bool {
 	if !ok || len(p) == 0 || len(p)%sha256.Size != 0 {
 		return false
 	}
-	sections := g.sections()
-	return p.Sections() < len(sections) && g.statesOf(sections[p.Sections()-1]).Last < g.bound
+	last, _ := g.section(p.Sections() - 1)
+	_, goesOn := g.section(p.Sections())
+	return goesOn && g.statesOf(last).Last < g.bound
 }
 
 // LastState returns the number of the state at the end of p, which is how many steps it covers. It is 0 unless p fits the job.
@@ -44,7 +45,8 @@ func (p Prefix) LastState(spec *pb.Spec) uint64 {
 		return 0
 	}
 	g, _ := LayoutOf(spec)
-	return g.statesOf(g.sections()[p.Sections()-1]).Last
+	last, _ := g.section(p.Sections() - 1)
+	return g.statesOf(last).Last
 }
 
 // endsPrefix reports whether a prefix can end in state s.
