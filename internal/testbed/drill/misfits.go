@@ -26,6 +26,9 @@ func (m Misfits) play(ctx context.Context, r *rehearsal) error {
 	}
 	// No run ends until the drill has measured, however long it takes to fill the fleet.
 	run, hurry := 10*time.Minute+2*m.Watch, make(chan struct{})
+	if err := r.rehearseRuns(ctx, run); err != nil { // or the leader would take them for brief ones, and open fewer
+		return err
+	}
 	fleet := crowd.Honest("large", m.Workers)
 	for i := range fleet {
 		fleet[i].Slots, fleet[i].Prover = m.Slots, crowd.Paced(run/stallSteps, hurry, func(cheat.Misdeed) {})
