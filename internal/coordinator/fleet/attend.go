@@ -72,8 +72,8 @@ type attendee struct {
 	toldAt       time.Time
 	witness      atomic.Bool // it is to have the next milestone at once
 	dropped      chan nodeside.Answer
-	heartbeat    atomic.Pointer[ledgerpb.Heartbeat] // the latest, with every run's latest prefix
-	probe        atomic.Pointer[pb.Probe]           // the test that it is sitting, if any
+	lastBeat     lastBeat
+	probe        atomic.Pointer[pb.Probe] // the test that it is sitting, if any
 	uploading    atomic.Bool
 	heldUp       atomic.Pointer[heldUp] // nil unless an outage holds up some of its attempts
 	account      *account
@@ -83,10 +83,11 @@ type attendee struct {
 // withMilestone adds the node's milestone to orders, which may be nil, unless the worker has it already.
 // It waits for orders and for a second to pass, except for a witness.
 func (a *attendee) withMilestone(orders *pb.Orders) *pb.Orders {
-	if a.fleet.Milestone == nil || !a.witness.Swap(false) && (orders == nil || time.Since(a.toldAt) < time.Second) {
+	witness := a.witness.Swap(false)
+	if a.fleet.Milestone == nil || !witness && (orders == nil || time.Since(a.toldAt) < time.Second) {
 		return orders
 	}
-	if latest := a.fleet.Milestone(); latest != a.milestone {
+	if latest := a.fleet.recentMilestone(witness); latest != a.milestone {
 		orders = cmp.Or(orders, new(pb.Orders))
 		orders.Mark, a.milestone, a.toldAt = latest, latest, time.Now()
 	}
@@ -126,7 +127,9 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	a.conversation.Certificate = peer.Certificate
 	a.times.Worker = id
 	defer f.times.Leave(&a.times)
-	f.attendees.join(a)
+	if !f.attendees.join(a, f.maxWorkers()) { // in a rush, many finish their handshakes before the first is counted
+		return apierror.Unavailable("node %d has as many workers as its limit on open files allows", f.cfg.Node)
+	}
 	defer func() {
 		if f.attendees.leave(a) {
 			f.heartbeats.add(&ledgerpb.Heartbeat{Worker: id, Gone: true})
@@ -321,11 +324,9 @@ func (a *attendee) beat(uploading bool) {
 	if h := a.heldUp.Load(); h != nil && heartbeat != nil {
 		heartbeat.HeldUp = h.attempts
 	}
-	a.heartbeat.Store(withPrefixes(heartbeat, a.heartbeat.Load()))
+	a.lastBeat.set(heartbeat)
 	a.fleet.heartbeats.add(heartbeat)
 }
-
-func (a *attendee) repeatHeartbeat() { a.fleet.heartbeats.add(a.heartbeat.Load()) }
 
 func (a *attendee) dismiss() { a.end(nil) }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -40,9 +41,9 @@ func TestTheLeaderHearsOfAnAnswerThatTheRefereeWasUnfitToJudge(t *testing.T) {
 }
 
 func TestAFewIdleWorkersGetANewMilestoneAtOnceAndTheOthersWithTheirNextOrders(t *testing.T) {
-	f := &Fleet{Milestone: func() string { return "new" }}
+	f := &Fleet{cores: 1, Milestone: func() string { return "new" }}
 	for id := range uint32(3 * witnesses) {
-		f.attendees.join(&attendee{fleet: f, worker: id + 1, notifier: notify.New(), milestone: "old"})
+		f.attendees.join(&attendee{fleet: f, worker: id + 1, notifier: notify.New(), milestone: "old"}, math.MaxInt)
 	}
 	f.CallWitnesses()
 	atOnce, withOrders := 0, 0

@@ -13,7 +13,8 @@ type attendance struct {
 	pool uint32 // the id of the node's own pool for trusted replays; ids start at 1
 }
 
-func (r *attendance) join(a *attendee) {
+// join reports false if a would be one more than the most. There is always room for the node's own pool.
+func (r *attendance) join(a *attendee, most int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byID == nil {
@@ -21,11 +22,14 @@ func (r *attendance) join(a *attendee) {
 	}
 	if earlier := r.byID[a.worker]; earlier != nil {
 		earlier.end(errTwin)
+	} else if a.peer.Owner != game.Referee && r.count() >= most {
+		return false
 	}
 	r.byID[a.worker] = a
 	if a.peer.Owner == game.Referee {
 		r.pool = a.worker
 	}
+	return true
 }
 
 // leave reports whether a was still the worker's stream.
@@ -48,6 +52,10 @@ func (r *attendance) find(worker uint32) *attendee {
 func (r *attendance) size() int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	return r.count()
+}
+
+func (r *attendance) count() int {
 	if r.byID[r.pool] != nil {
 		return len(r.byID) - 1
 	}

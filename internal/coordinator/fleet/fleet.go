@@ -80,6 +80,7 @@ type Fleet struct {
 	heartbeats  *heartbeats
 	outOfTime   atomic.Value // the leader's latest list
 	offers      atomic.Value // likewise
+	milestone   atomic.Pointer[datedMilestone]
 	waves       nodeside.Waves
 	newBatch    notify.Notifier
 	cores       int
@@ -113,6 +114,22 @@ func (f *Fleet) Wake(workers []uint32) { f.attendees.wake(workers) }
 
 // WakeAll has every worker's orders read again.
 func (f *Fleet) WakeAll() { f.attendees.each((*attendee).wake) }
+
+type datedMilestone struct {
+	text string
+	at   time.Time
+}
+
+// recentMilestone may be a pace old, unless it must be fresh. To read the latest for each of a large fleet's orders
+// would take a tenth of what they cost, and all would wait in one line for it.
+func (f *Fleet) recentMilestone(fresh bool) string {
+	recent := f.milestone.Load()
+	if fresh || recent == nil || time.Since(recent.at) >= f.Pace() {
+		recent = &datedMilestone{at: time.Now(), text: f.Milestone()}
+		f.milestone.Store(recent)
+	}
+	return recent.text
+}
 
 // witnesses is enough that some outlast the nodes, and few enough that a user's command costs a large fleet nothing.
 const witnesses = 16

@@ -37,7 +37,7 @@ func (f *Fleet) AwaitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	if !busy && !slices.Contains(hello.SupportedProtos, identity.ProtoIdleWorker) {
 		return nil, nil
 	}
-	if f.Size() >= f.MaxConnections()-f.spareFiles() { // the rest is for labs, nodes and blobs
+	if f.Size() >= f.maxWorkers() {
 		f.warnOfFiles.Do(func() {
 			f.log.Warn("turning workers away: raise this node's limit on open files (LimitNOFILE, or ulimit -Hn)", "limit", f.maxFiles, "workers", f.Size())
 		})
@@ -48,6 +48,9 @@ func (f *Fleet) AwaitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 
 // MaxConnections is how many the node can have in all. It would stop if its ledger could not open a file.
 func (f *Fleet) MaxConnections() int { return f.maxFiles - f.spareFiles() }
+
+// maxWorkers leaves some connections for labs, nodes and blobs.
+func (f *Fleet) maxWorkers() int { return f.MaxConnections() - f.spareFiles() }
 
 func (f *Fleet) spareFiles() int { return min(f.maxFiles/4, 1500) }
 
@@ -80,7 +83,7 @@ func (f *Fleet) Shed(count int) {
 			return
 		}
 		f.attendees.each(func(a *attendee) {
-			beat := a.heartbeat.Load()
+			beat := a.lastBeat.bare()
 			if spared := len(beat.GetAnswering()) > 0 || a.peer.Owner == game.Referee; count > 0 && !spared && len(beat.GetProgress()) > 0 == running {
 				a.dismissWithin(pace, errShed)
 				count--

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/game"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -16,7 +18,7 @@ func crowded(workers uint32) *Fleet {
 	for id := range workers {
 		a := &attendee{fleet: f, worker: id + 1}
 		a.end = func(error) { go f.attendees.leave(a) }
-		f.attendees.join(a)
+		f.attendees.join(a, int(workers))
 	}
 	return f
 }
@@ -52,10 +54,19 @@ func TestALargeFleetIsNeverDismissedAtOnce(t *testing.T) {
 	}
 }
 
+func TestAFullNodeTakesOnlyItsPoolAndThoseThatItHasAlready(t *testing.T) {
+	f := crowded(3)
+	f.attendees.find(2).end = func(error) {}
+	pool := &attendee{worker: 5, peer: identity.Peer{Owner: game.Referee}}
+	if f.attendees.join(&attendee{worker: 4}, 3) || !f.attendees.join(&attendee{worker: 2}, 3) || !f.attendees.join(pool, 3) || f.Size() != 3 {
+		t.Errorf("it has %d workers", f.Size())
+	}
+}
+
 func TestIdleWorkersAreShedFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := crowded(100)
-		f.attendees.find(7).heartbeat.Store(&ledgerpb.Heartbeat{Progress: []*pb.Progress{{}}})
+		f.attendees.find(7).lastBeat.set(&ledgerpb.Heartbeat{Progress: []*pb.Progress{{}}})
 		f.Shed(99)
 		if time.Sleep(time.Millisecond); f.Size() != 1 || f.attendees.find(7) == nil {
 			t.Errorf("%d are left", f.Size())

@@ -21,7 +21,9 @@ const (
 	relayGap     = 100 * time.Millisecond
 	relayAtLeast = 350 * time.Millisecond
 	relayTimeout = 2 * time.Second
-	askTimeout   = 3 * time.Second
+	// Nor does one carry much more than this. What a large fleet has to tell a new leader would outlast the timeout, at every try.
+	relayBytes = 512 << 10
+	askTimeout = 3 * time.Second
 	// A node that cannot reach one leader for this long sends its workers to other nodes.
 	strandedAfter = 15 * time.Second
 )
@@ -29,9 +31,10 @@ const (
 // Workers are those that are connected to this node.
 type Workers interface {
 	Size() int
-	// TakeHeartbeats returns their signs of life since the last call, and RepeatHeartbeats
-	// makes the next call return everyone's latest.
-	TakeHeartbeats() []*ledgerpb.Heartbeat
+	// TakeHeartbeats returns their oldest signs of life, until those come to so many bytes. PutBackHeartbeats
+	// undoes that, and RepeatHeartbeats has everyone's latest taken again.
+	TakeHeartbeats(bytes int) (taken []*ledgerpb.Heartbeat, more bool)
+	PutBackHeartbeats([]*ledgerpb.Heartbeat)
 	RepeatHeartbeats()
 	// Shed sends so many of them to other nodes.
 	Shed(count int)
@@ -51,21 +54,21 @@ type Workers interface {
 // leader's commit gap, until ctx ends.
 func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 	workers := l.workers
-	var toldTerm uint64 // whose leader knows of all this node's workers
-	var toldAt time.Time
 	var balance balancer
-	var triedTerm uint64
-	var heardAt time.Time // of that term's leader, or when we first tried
-	for notify.Sleep(ctx, notify.UntilBeat(max(relayGap, l.ledger.CommitGap()))) {
-		status := l.ledger.Status()
-		if status.Leader == 0 {
+	var term uint64       // whose leader is being told of all this node's workers
+	var heardAt time.Time // of that leader, or when we first tried
+	for more := false; more && ctx.Err() == nil || notify.Sleep(ctx, notify.UntilBeat(max(relayGap, l.ledger.CommitGap()))); {
+		status, atOnce := l.ledger.Status(), more
+		if more = false; status.Leader == 0 {
 			continue
 		}
-		if status.Term != toldTerm || time.Since(toldAt) > relayTimeout {
+		isNew := status.Term != term
+		if isNew {
 			workers.RepeatHeartbeats()
+			term, heardAt = status.Term, time.Now()
 		}
-		request := &ledgerpb.RelayRequest{Node: uint32(l.cfg.Node), Heartbeats: workers.TakeHeartbeats()}
-		if len(request.Heartbeats) == 0 && time.Since(toldAt) < relayAtLeast {
+		request := &ledgerpb.RelayRequest{Node: uint32(l.cfg.Node)}
+		if request.Heartbeats, more = workers.TakeHeartbeats(relayBytes); len(request.Heartbeats) == 0 && !isNew && time.Since(heardAt) < relayAtLeast {
 			continue
 		}
 		request.Outage, request.HeldUpBatches = workers.Outage()
@@ -76,22 +79,25 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context) {
 		callCtx, cancel := l.callContext(ctx, status.Leader, relayTimeout)
 		response, err := l.peerAt(status.Leader).Relay(callCtx, request)
 		cancel()
-		toldTerm, toldAt = status.Term, time.Now()
-		if err == nil || status.Term != triedTerm {
-			triedTerm, heardAt = status.Term, toldAt
-		}
 		if err != nil {
-			if toldTerm = 0; time.Since(heardAt) > strandedAfter {
+			workers.PutBackHeartbeats(request.Heartbeats)
+			if more = false; time.Since(heardAt) > strandedAfter {
 				workers.Shed(workers.Size())
 			}
 			continue
 		}
+		if time.Since(heardAt) > relayTimeout { // the leader may have taken this node for dead
+			workers.RepeatHeartbeats()
+		}
+		heardAt = time.Now()
 		if status.Leader != l.cfg.Node {
 			l.ledger.SetCommitGap(time.Duration(response.CommitGapMs) * time.Millisecond)
 		}
 		workers.SetOutOfTime(response.OutOfTime)
 		workers.SetOffers(response.Offers)
-		workers.Shed(balance.leaving(Surplus(workers.Size(), int(response.FairShare)), time.Now()))
+		if !atOnce {
+			workers.Shed(balance.leaving(Surplus(workers.Size(), int(response.FairShare)), time.Now()))
+		}
 	}
 }
 
