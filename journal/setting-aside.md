@@ -98,5 +98,5 @@ So memory now costs this night about 0.01, where it cost 0.29. Each is one night
 - A worker with a limit still makes one large answer at a time. With leases it could make several, if answers could not then wait for each other.
 - A run can still be late, with no loss of standing, if it waits for a much longer run of about its own age, if it goes back to a checkpoint more than once, or if a new leader hears of hours that it lost to answers.
 - The child's own tables are counted only four times a second. Where Linux gives huge pages to all shared memory, the edge of each mapping can take 2 MiB more than is counted.
-- `job` and `workers` still call such a run running. Only its worker's own status and log say that it is set aside.
-- To make way for an urgent batch, `GivesWay` would have to say yes for lack of a slot too, and `planRuns` to let an urgent run pass one that is set aside.
+
+[A small or urgent batch](overtaking.md) now uses the same mechanism.

@@ -146,7 +146,7 @@ func (n *node) workersPresent(ctx context.Context) (some, all bool) {
 	n.record.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		for id := uint32(1); l.Worker(id) != nil && !(some && missing); id++ {
 			if w := l.Worker(id); w.Owner != game.Referee && !w.Removed && !w.Revoked() {
-				_, here := present[id]
+				_, here := present.GetSlots()[id]
 				some, missing = some || here, missing || !here
 			}
 		}

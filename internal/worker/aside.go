@@ -39,11 +39,7 @@ func (k *keeper) mustGiveWay() bool {
 		k.goAside()
 		return true
 	}
-	k.w.mu.Lock()
-	k.givesWay = k.w.planner.GivesWay(time.Now(), k.run.ID)
-	bytes := k.w.planner.Lease(k.run.ID)
-	k.w.mu.Unlock()
-	if k.givesWay {
+	if bytes := k.standAside(); k.givesWay {
 		// If a snapshot filled the disk, other runs would fail. The planner knows only of --disk, which may be more than there is.
 		k.savingBytes, bytes = bytes, k.w.savingBytes.Add(bytes)
 		if usage, err := vfs.Default.GetDiskUsage(k.w.cfg.Dir); err == nil && usage.AvailBytes < bytes {
@@ -51,6 +47,33 @@ func (k *keeper) mustGiveWay() bool {
 		}
 	}
 	return k.givesWay
+}
+
+// standAside waits for as long as another run has this one's slot, unless it is to give way. It returns the run's memory.
+func (k *keeper) standAside() (bytes uint64) {
+	w, id := k.w, k.run.ID
+	for stood := false; ; stood = true {
+		w.mu.Lock()
+		now := time.Now()
+		k.givesWay, bytes = w.planner.GivesWay(now, id), w.planner.Lease(id)
+		if k.givesWay || !w.planner.StandsAside(id) || k.ctx.Err() != nil {
+			w.mu.Unlock()
+			return bytes
+		}
+		if w.planned == nil {
+			w.planned = make(chan struct{})
+		}
+		planned := w.planned
+		w.mu.Unlock()
+		if !stood {
+			w.cfg.Log.Info("a run stands aside, for a small or urgent batch", "attempt", k.run.Task.Attempt, "step", k.file.step)
+		}
+		select {
+		case <-planned:
+		case <-k.ctx.Done():
+		}
+		k.file.began = k.file.began.Add(time.Since(now))
+	}
 }
 
 func (k *keeper) goAside() {

@@ -139,7 +139,7 @@ func (n node) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, 
 			seq++
 			stream.Send(&pb.Orders{
 				Seq: seq, Heard: heard, Horizon: o.Horizon, Notice: o.Notice,
-				Run: o.Run, Tasks: o.Tasks, Keep: o.Keep, Asks: o.Asks, Probes: o.Probes, Stagings: o.Stagings,
+				Run: o.Run, Tasks: o.Tasks, Keep: o.Keep, Asks: o.Asks, Probes: o.Probes, Stagings: o.Stagings, Overtakes: o.Overtakes,
 			})
 		}
 		select {

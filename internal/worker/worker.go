@@ -215,6 +215,7 @@ type worker struct {
 	alarm   *time.Timer
 	stops   map[workerside.ID]context.CancelCauseFunc
 	allowed map[workerside.ID]chan<- uint64 // for the work that waits for memory
+	planned chan struct{}                   // closed by the next plan, for the runs that stand aside; or nil
 	traces  map[workerside.ID]*tracestore.Trace
 	spools  map[workerside.ID]*spool.Spool // by trace: the chunks of its latest answer
 	pieces  map[pieceID]*piece
@@ -338,6 +339,10 @@ func (w *worker) tell(event func(now time.Time)) {
 	w.leaving.Store(w.planner.Leaving())
 	for _, action := range actions {
 		w.do(action)
+	}
+	if w.planned != nil {
+		close(w.planned)
+		w.planned = nil
 	}
 	if wake.IsZero() {
 		w.alarm.Stop()

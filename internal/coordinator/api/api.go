@@ -29,7 +29,7 @@ type Ledger interface {
 
 // A Leader answers what is in no ledger, from whichever node leads.
 type Leader interface {
-	Present(context.Context) (slots map[uint32]uint32, err error)
+	Present(context.Context) (*ledgerpb.ListPresentResponse, error)
 	GetFleet(context.Context, *pb.GetFleetRequest) (*pb.GetFleetResponse, error)
 	ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error)
 	Running(ctx context.Context, attempts []uint64) *ledgerpb.ListRunningResponse

@@ -59,7 +59,7 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 			if record.Removed && !req.IncludeRemoved || !seesOwner(ctx, record.Owner) {
 				return 0
 			}
-			resp.Workers = append(resp.Workers, &pb.WorkerStatus{Worker: publicWorker(record), Slots: present[record.Id]})
+			resp.Workers = append(resp.Workers, &pb.WorkerStatus{Worker: publicWorker(record), Slots: present.Slots[record.Id], SetAside: present.SetAside[record.Id]})
 			return proto.Size(record)
 		})
 		return nil

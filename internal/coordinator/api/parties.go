@@ -98,7 +98,7 @@ func (s Operator) ListParties(ctx context.Context, req *pb.ListPartiesRequest) (
 		for owner := range l.Owners() {
 			owners[owner.Party]++
 		}
-		for id, slots := range present {
+		for id, slots := range present.Slots {
 			pause()
 			if w := l.Worker(id); w != nil && l.MayWork(w) {
 				online[w.Party()] += slots

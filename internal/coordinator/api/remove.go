@@ -17,7 +17,7 @@ func (s Operator) RemoveWorkers(ctx context.Context, req *pb.RemoveWorkersReques
 		return nil, err
 	}
 	var gone []uint32
-	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { gone, err = chooseGone(l, req, present) })
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { gone, err = chooseGone(l, req, present.Slots) })
 	if err == nil && len(gone) > 0 {
 		entry := asked(ctx, "remove workers", cmp.Or(req.GetWorker(), req.GetOwner()))
 		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_Remove{Remove: &ledgerpb.Remove{Workers: gone}}})

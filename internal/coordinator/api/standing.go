@@ -124,7 +124,7 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 			if status := listed[w.Owner]; status != nil {
 				addStanding(status, w, w.Standing())
 				if l.MayWork(w) && !w.Trusted {
-					status.OnlineSlots += present[w.Id]
+					status.OnlineSlots += present.Slots[w.Id]
 				}
 			}
 		}

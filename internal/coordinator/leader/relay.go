@@ -120,8 +120,8 @@ func (l *Leadership) peerAt(id int) ledgerpbconnect.PeerServiceClient {
 	return l.peers[id-1]
 }
 
-// Present asks the leader for the slots of each worker that is online.
-func (l *Leadership) Present(ctx context.Context) (map[uint32]uint32, error) {
+// Present asks the leader which workers are online.
+func (l *Leadership) Present(ctx context.Context) (*ledgerpb.ListPresentResponse, error) {
 	leader := l.ledger.Status().Leader
 	ctx, cancel := l.callContext(ctx, leader, askTimeout)
 	defer cancel()
@@ -129,7 +129,7 @@ func (l *Leadership) Present(ctx context.Context) (map[uint32]uint32, error) {
 	if err != nil {
 		return nil, apierror.Unavailable("cannot ask the leader who is online: %w", err)
 	}
-	return resp.Slots, nil
+	return resp, nil
 }
 
 // ListWaits asks the leader what batches wait for.
@@ -165,15 +165,15 @@ func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.Re
 }
 
 func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {
-	var resp ledgerpb.ListPresentResponse
+	var resp *ledgerpb.ListPresentResponse
 	var known bool
 	_, err := p.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
-		resp.Slots, known = d.Present(), d.KnowsWhoIsOnline(len(p.peers))
+		resp, known = d.Muster(), d.KnowsWhoIsOnline(len(p.peers))
 	})
 	if err == nil && !known { // or the whole fleet would seem offline after each election
 		return nil, apierror.Unavailable("node %d has only just become the leader", p.cfg.Node)
 	}
-	return &resp, err
+	return resp, err
 }
 
 func (p peer) ListWaits(ctx context.Context, _ *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {

@@ -65,6 +65,8 @@ func WhyOpen(story *pb.GetJobResponse) string {
 		return "it is waiting for its first worker"
 	case JobState(job, usable.Unended) == "offline":
 		return "its worker is offline. The run goes on if that returns in time, and is otherwise given to another"
+	case slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool { return a.Running.GetSetAside() }):
+		return "its run is set aside, for a small or urgent batch or for lack of memory. It will go on where it was"
 	case len(job.AwaitedParties) > 0:
 		return "it is waiting for a worker of " + strings.Join(job.AwaitedParties, " and of ") + ", which was drawn to run it"
 	}

@@ -47,7 +47,7 @@ func TakesGrant(job *Job, c *ledgerpb.Grant) bool {
 func (t Turn) Grant(id uint64, r Runner, c *ledgerpb.Grant) {
 	job, a, now := t.Job, r.attempt(), t.Clerk.Now()
 	a.Id, a.Urgent, a.Platform, a.Finishes, a.Hurried = id, c.Urgent, c.Platform, c.Finishes, c.Hurried
-	a.GrantedMs, a.SinceMs, a.AllowedMs = now.WallMs, now.ClockMs, c.AllowedMs
+	a.GrantedMs, a.SinceMs, a.AllowedMs, a.Overtakes = now.WallMs, now.ClockMs, c.AllowedMs, c.Overtakes
 	for _, d := range owedBy(job, a.Party) {
 		d.Attempt = a.Id
 	}
@@ -66,10 +66,10 @@ func (t Turn) retell(a *Attempt) {
 	t.do(Reconsider{})
 }
 
-// Hasten puts a run ahead of ordinary ones in its worker's queue.
-func (t Turn) Hasten(a *Attempt) {
-	if !a.Urgent {
-		a.Urgent = true
+// Hasten puts a run ahead of ordinary ones in its worker's queue. It may also name one that is to make way.
+func (t Turn) Hasten(a *Attempt, overtakes uint64) {
+	if overtakes = cmp.Or(overtakes, a.Overtakes); !a.Urgent || overtakes != a.Overtakes {
+		a.Urgent, a.Overtakes = true, overtakes
 		t.retell(a)
 	}
 }

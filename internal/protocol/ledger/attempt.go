@@ -107,20 +107,22 @@ func (w *Worker) find(attempt uint64) (int, bool) {
 // Queue returns the attempts that a worker has yet to commit, in the order in
 // which it should start them.
 func (w *Worker) Queue() []Held {
-	var urgent, rest []Held
+	var overtaking, urgent, rest []Held
 	for _, h := range w.Held {
 		switch {
 		case !game.Granted(h.Attempt):
+		case h.Overtakes != 0:
+			overtaking = append(overtaking, h)
 		case h.Urgent:
 			urgent = append(urgent, h)
 		default:
 			rest = append(rest, h)
 		}
 	}
-	if urgent == nil {
+	if overtaking == nil && urgent == nil {
 		return rest
 	}
-	return append(urgent, rest...)
+	return slices.Concat(overtaking, urgent, rest)
 }
 
 // Commitments counts the runs of a job that have been finished.

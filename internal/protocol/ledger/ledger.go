@@ -332,7 +332,7 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.noteLateRoot(c.LateRoot)
 	case *ledgerpb.Command_Hasten:
 		if h, ok := t.running(c.Hasten.Attempt); ok {
-			t.turn(h.Job).Hasten(h.Attempt)
+			t.turn(h.Job).Hasten(h.Attempt, c.Hasten.Overtakes)
 		}
 	case *ledgerpb.Command_FreeTrace:
 		if h, ok := t.attempts[c.FreeTrace.Attempt]; ok {

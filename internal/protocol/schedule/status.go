@@ -5,6 +5,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/schedule/explain"
 	"github.com/twinstep/twinstep/internal/protocol/throughput"
 	"github.com/twinstep/twinstep/internal/protocol/view"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -15,6 +16,9 @@ func (s *Scheduler) KnowsWhoIsOnline(nodes int) bool { return s.parts.KnowsWhoIs
 
 // Present returns the slots of each worker that is in touch, by id.
 func (s *Scheduler) Present() map[uint32]uint32 { return s.current().Present() }
+
+// Muster is that, with what else is known of those workers.
+func (s *Scheduler) Muster() *ledgerpb.ListPresentResponse { return s.current().Muster() }
 
 // MissingParties returns them without their dates, the largest first.
 func (s *Scheduler) MissingParties() []*pb.MissingParty { return s.current().MissingParties() }
@@ -67,5 +71,5 @@ func (s *Scheduler) lastHeard(attempt uint64) (throughput.Claim, explain.Heard) 
 		worker = h.GetWorker()
 	})
 	heard := s.current().LastHeard(worker, attempt)
-	return throughput.Claim{Job: h.Job, Step: heard.Step, Ran: heard.Ran}, heard
+	return throughput.Claim{Job: h.Job, Step: heard.Step, Ran: heard.Ran, SetAside: heard.SetAside}, heard
 }

@@ -64,9 +64,10 @@ func UsualLength(r ledger.Reader, b *ledgerpb.Batch) Length {
 
 // A Claim is how far a worker says that its run of a job is.
 type Claim struct {
-	Job  *ledgerpb.Job
-	Step uint64
-	Ran  time.Duration
+	Job      *ledgerpb.Job
+	Step     uint64
+	Ran      time.Duration
+	SetAside bool
 }
 
 // share returns how much of the run is done, or false if its length is unknown.
@@ -93,7 +94,7 @@ func (c Claim) share(usual Length) (float64, bool) {
 
 // Progress returns what to show of a run, in a batch whose runs usually have this length.
 func (c Claim) Progress(usual Length) *pb.Running {
-	p := &pb.Running{Step: c.Step, RanMs: c.Ran.Milliseconds()}
+	p := &pb.Running{Step: c.Step, RanMs: c.Ran.Milliseconds(), SetAside: c.SetAside}
 	behind, ahead, counted := legsOf(c.Job, usual)
 	if share, known := c.share(usual); known && counted {
 		p.Share = new(float32((behind + share) / (behind + 1 + ahead)))

@@ -105,7 +105,7 @@ func ofAttempt(l *ledger.Ledger, h ledger.Held, open bool) Attempt {
 		Stopping: game.Stopping(r), Partial: game.Partial(r), Judged: r.Verdict != 0, Refuted: r.Refuted != nil,
 		Inherits: r.Inherits != 0, IsFinished: r.FinishedBy != 0,
 		HasOpener: r.Opener != 0, Opened: r.Opened != nil, HasAnswered: r.Finding != nil, Purpose: r.Purpose, Serial: r.Serial, Question: r.Question,
-		SinceMs: r.SinceMs, AllowedMs: r.AllowedMs, Run: time.Duration(r.RunUs) * time.Microsecond, Finishes: r.Finishes,
+		SinceMs: r.SinceMs, AllowedMs: r.AllowedMs, Run: time.Duration(r.RunUs) * time.Microsecond, Finishes: r.Finishes, Overtakes: r.Overtakes,
 		Steps: r.Steps, OverranTo: r.OverranTo, RerunSteps: r.Refuted.GetLast() - r.Refuted.GetFirst(), TraceMib: r.TraceMib,
 	}
 	if r.Prefix != nil {

@@ -156,9 +156,10 @@ type Attempt struct {
 
 	SinceMs, AllowedMs int64
 	Run                time.Duration
-	Finishes           uint64 // the attempt, or zero
-	Steps, OverranTo   uint64
-	RerunSteps         uint64
+	// Other attempts, or zero.
+	Finishes, Overtakes uint64
+	Steps, OverranTo    uint64
+	RerunSteps          uint64
 	// The last state of its prefix, and that prefix's sections.
 	PrefixTo uint64
 	Sections int

@@ -18,11 +18,12 @@ import (
 // An Account says where a night's time went.
 type Account struct {
 	*Night
-	spent    map[uint64]time.Duration // on each attempt that is not a cheat's, at speed 1
-	stories  map[ledger.JobID]*story
-	examples map[string]string // the latest story for each cause of a replay
-	closed   []ledger.JobID    // the latest, whose stories are kept
-	moments  []moment
+	spent       map[uint64]time.Duration // on each attempt that is not a cheat's, at speed 1
+	stories     map[ledger.JobID]*story
+	examples    map[string]string // the latest story for each cause of a replay
+	lastOfBatch map[uint32]string // the story of its latest job to close, for all but the first batch
+	closed      []ledger.JobID    // the latest, whose stories are kept
+	moments     []moment
 }
 
 // A moment is what the fleet was doing. Slots are counted times their speed.
@@ -42,7 +43,7 @@ const storiesKept = 12
 
 // KeepAccount begins an account. It changes nothing in the night.
 func (n *Night) KeepAccount(every time.Duration) *Account {
-	a := &Account{Night: n, spent: map[uint64]time.Duration{}, stories: map[ledger.JobID]*story{}, examples: map[string]string{}}
+	a := &Account{Night: n, spent: map[uint64]time.Duration{}, stories: map[ledger.JobID]*story{}, examples: map[string]string{}, lastOfBatch: map[uint32]string{}}
 	n.meter.account = a
 	n.Every(every, func() {
 		m := moment{at: n.now, openJobs: len(n.Ledger().OpenJobs())}
@@ -79,6 +80,9 @@ func (a *Account) notice(changes ledger.Changes) {
 		s.state, a.stories[id] = state, s
 		if a.closed = slices.DeleteFunc(a.closed, func(other ledger.JobID) bool { return other == id }); a.Ledger().Job(id) == nil {
 			a.closed = append(a.closed, id)
+			if len(a.batches) <= storiesKept && id.Batch != a.batches[0].id {
+				a.lastOfBatch[id.Batch] = a.tell(job)
+			}
 			if i := slices.IndexFunc(job.Attempts, game.Trusted); i >= 0 {
 				a.examples[a.useOf(job, job.Attempts[i])] = a.tell(job)
 			}
@@ -111,6 +115,11 @@ func (a *Account) String() string {
 	a.tellIdle(&out, ideal)
 	for _, use := range slices.Sorted(maps.Keys(a.examples)) {
 		fmt.Fprintf(&out, "an example of %s\n%s", use, a.examples[use])
+	}
+	for _, b := range a.batches {
+		if story := a.lastOfBatch[b.id]; story != "" {
+			fmt.Fprintf(&out, "batch %s took %v, and its last job was:\n%s", b.Name, a.Took(b.Name).Round(time.Second/10), story)
+		}
 	}
 	out.WriteString("the last jobs:\n")
 	last := append(slices.Clone(a.closed), a.Ledger().OpenJobs()...)

@@ -114,7 +114,7 @@ func (w *Worker) fillMemory(r *run, resumes bool) {
 		r.Parked = true
 		r.Skip(0, 0)
 		w.hold(r.id, w.stateOf(spec, share), func() {
-			r.Parked = false
+			r.Parked = r.stands
 			r.Skip(0, 0)
 		})
 	}
@@ -124,7 +124,7 @@ func (w *Worker) fillMemory(r *run, resumes bool) {
 	}
 	if g, grows := w.growths[string(spec.Input.Sha256)]; grows && share < g.after {
 		w.later(time.Duration((g.after-share)*float64(r.Takes)), func() {
-			if slices.Contains(w.runs, r) && !r.Parked {
+			if slices.Contains(w.runs, r) && !w.isHeldUp(r) {
 				take(1)
 			}
 		})
@@ -135,9 +135,28 @@ func (w *Worker) timeToSave(r *run) time.Duration {
 	return time.Duration(float64(time.Duration(w.memory.held[r.id])*savingPerByte) / w.Speed)
 }
 
+// isHeldUp reports whether a run waits for memory, or is being saved.
+func (w *Worker) isHeldUp(r *run) bool { return r.saving || w.memory.waits[r.id] != nil }
+
+// standAside stops and starts the runs that are overtaken. A real one first ends its step, beside the run that overtakes it.
+func (w *Worker) standAside() {
+	for _, r := range w.runs {
+		if stands := w.planner.StandsAside(r.id); stands != r.stands {
+			if r.stands = stands; stands {
+				w.tally["runs that stood aside"]++
+				w.tell("%s has attempt %d stand aside", w.name, r.Task.Attempt)
+			}
+			if w.Behaviour == nil { // or it keeps the time that it is given
+				r.Parked = stands || w.isHeldUp(r)
+				r.Skip(0, 0)
+			}
+		}
+	}
+}
+
 // offerToGiveWay has each run ask at the end of its step, for as long as any work waits for memory.
 func (w *Worker) offerToGiveWay() {
-	for i := 0; len(w.memory.waits) > 0 && i < len(w.runs); i++ {
+	for i := 0; w.planner.IsCrowded() && i < len(w.runs); i++ {
 		r := w.runs[i]
 		if r.offers {
 			continue
@@ -145,10 +164,10 @@ func (w *Worker) offerToGiveWay() {
 		r.offers = true
 		step := max(r.Takes/time.Duration(max(ledgertest.Length(r.Task.Spec), 1)), 250*time.Millisecond)
 		w.ending(step-r.Ran()%step, func() {
-			if r.offers = false; r.Parked || !r.Open() || !w.planner.GivesWay(w.clock(), r.id) {
+			if r.offers = false; w.isHeldUp(r) || !r.Open() || !w.planner.GivesWay(w.clock(), r.id) {
 				return
 			}
-			r.Parked = true
+			r.Parked, r.saving = true, true
 			r.Skip(0, 0)
 			w.ending(w.timeToSave(r), func() { w.setAside(r.id, true) })
 		})

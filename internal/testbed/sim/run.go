@@ -26,6 +26,8 @@ type run struct {
 	progress   *pb.Progress // when it was last interrupted
 	stopped    bool
 	offers     bool // to give way, at the end of its step
+	stands     bool // aside
+	saving     bool
 
 	foresight *foresight
 	prefix    *pb.Prefix

@@ -266,6 +266,7 @@ func (w *Worker) act() {
 	}
 	w.tellTraffic()
 	actions, wake := w.planner.Next(w.clock())
+	w.standAside()
 	for _, action := range actions {
 		switch a := action.(type) {
 		case workerside.Fetch:

@@ -2822,7 +2822,9 @@ type Grant struct {
 	// For a job's first attempt: it is to give hints, about so many steps apart.
 	HintEvery uint64 `protobuf:"varint,620,opt,name=hint_every,json=hintEvery,proto3" json:"hint_every,omitempty"`
 	// For its second: the first is to deliver meanwhile.
-	DeliverEarly  bool `protobuf:"varint,621,opt,name=deliver_early,json=deliverEarly,proto3" json:"deliver_early,omitempty"`
+	DeliverEarly bool `protobuf:"varint,621,opt,name=deliver_early,json=deliverEarly,proto3" json:"deliver_early,omitempty"`
+	// As in Attempt.
+	Overtakes     uint64 `protobuf:"varint,900,opt,name=overtakes,proto3" json:"overtakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2932,6 +2934,13 @@ func (x *Grant) GetDeliverEarly() bool {
 		return x.DeliverEarly
 	}
 	return false
+}
+
+func (x *Grant) GetOvertakes() uint64 {
+	if x != nil {
+		return x.Overtakes
+	}
+	return 0
 }
 
 // Tick advances the cluster's clock, which counts the time during which there was a leader.
@@ -3301,8 +3310,10 @@ func (x *LateRoot) GetOutline() []byte {
 
 // Hasten makes a queued attempt urgent.
 type Hasten struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// As in Attempt, unless it is zero.
+	Overtakes     uint64 `protobuf:"varint,900,opt,name=overtakes,proto3" json:"overtakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3340,6 +3351,13 @@ func (*Hasten) Descriptor() ([]byte, []int) {
 func (x *Hasten) GetAttempt() uint64 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Hasten) GetOvertakes() uint64 {
+	if x != nil {
+		return x.Overtakes
 	}
 	return 0
 }
@@ -4376,7 +4394,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"J\n" +
 	"\aAddHint\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
-	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\xb2\x02\n" +
+	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\xd1\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -4390,7 +4408,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\ahurried\x18\x81\x05 \x01(\bR\ahurried\x12\x1e\n" +
 	"\n" +
 	"hint_every\x18\xec\x04 \x01(\x04R\thintEvery\x12$\n" +
-	"\rdeliver_early\x18\xed\x04 \x01(\bR\fdeliverEarly\"!\n" +
+	"\rdeliver_early\x18\xed\x04 \x01(\bR\fdeliverEarly\x12\x1d\n" +
+	"\tovertakes\x18\x84\a \x01(\x04R\tovertakes\"!\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"n\n" +
 	"\tHoldDraws\x12\x18\n" +
@@ -4415,9 +4434,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x18\n" +
-	"\aoutline\x18\x04 \x01(\fR\aoutline\"\"\n" +
+	"\aoutline\x18\x04 \x01(\fR\aoutline\"A\n" +
 	"\x06Hasten\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x04R\aattempt\"%\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1d\n" +
+	"\tovertakes\x18\x84\a \x01(\x04R\tovertakes\"%\n" +
 	"\tFreeTrace\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\"\xf7\x02\n" +
 	"\x05Close\x125\n" +

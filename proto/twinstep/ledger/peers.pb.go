@@ -464,7 +464,9 @@ func (*ListPresentRequest) Descriptor() ([]byte, []int) {
 type ListPresentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The slots of each worker that the leader counts as present, by id.
-	Slots         map[uint32]uint32 `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Slots map[uint32]uint32 `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For those that have any: how many of their runs are set aside.
+	SetAside      map[uint32]uint32 `protobuf:"bytes,2,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (*ListPresentResponse) Descriptor() ([]byte, []int) {
 func (x *ListPresentResponse) GetSlots() map[uint32]uint32 {
 	if x != nil {
 		return x.Slots
+	}
+	return nil
+}
+
+func (x *ListPresentResponse) GetSetAside() map[uint32]uint32 {
+	if x != nil {
+		return x.SetAside
 	}
 	return nil
 }
@@ -751,11 +760,15 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"left_bytes\x18\x03 \x01(\x04R\tleftBytes\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\x04 \x01(\x04R\tblobBytes\"\x14\n" +
-	"\x12ListPresentRequest\"\x96\x01\n" +
+	"\x12ListPresentRequest\"\xa4\x02\n" +
 	"\x13ListPresentResponse\x12E\n" +
-	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x1a8\n" +
+	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x12O\n" +
+	"\tset_aside\x18\x02 \x03(\v22.twinstep.ledger.ListPresentResponse.SetAsideEntryR\bsetAside\x1a8\n" +
 	"\n" +
 	"SlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a;\n" +
+	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
 	"\x12ListRunningRequest\x12\x1a\n" +
@@ -799,7 +812,7 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
@@ -813,50 +826,52 @@ var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*PeekRequest)(nil),          // 9: twinstep.ledger.PeekRequest
 	(*PeekResponse)(nil),         // 10: twinstep.ledger.PeekResponse
 	nil,                          // 11: twinstep.ledger.ListPresentResponse.SlotsEntry
-	nil,                          // 12: twinstep.ledger.ListRunningResponse.RunningEntry
-	nil,                          // 13: twinstep.ledger.ListRunningResponse.NodesEntry
-	nil,                          // 14: twinstep.ledger.ListRunningResponse.OfflineEntry
-	(*v1.SlotCount)(nil),         // 15: twinstep.v1.SlotCount
-	(*v1.Capacity)(nil),          // 16: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 17: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 18: twinstep.v1.Printed
-	(*v1.Running)(nil),           // 19: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 20: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 21: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 22: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 23: twinstep.v1.ListWaitsResponse
+	nil,                          // 12: twinstep.ledger.ListPresentResponse.SetAsideEntry
+	nil,                          // 13: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 14: twinstep.ledger.ListRunningResponse.NodesEntry
+	nil,                          // 15: twinstep.ledger.ListRunningResponse.OfflineEntry
+	(*v1.SlotCount)(nil),         // 16: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 17: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 18: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 19: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 20: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 21: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 22: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 23: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 24: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	15, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	16, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
 	2,  // 2: twinstep.ledger.RelayResponse.offers:type_name -> twinstep.ledger.Offer
-	16, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	17, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	17, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	18, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
 	4,  // 5: twinstep.ledger.Heartbeat.uplink:type_name -> twinstep.ledger.Uplink
 	11, // 6: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	12, // 7: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
-	13, // 8: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	14, // 9: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
-	18, // 10: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	19, // 11: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	19, // 12: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
-	0,  // 13: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	5,  // 14: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	20, // 15: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	21, // 16: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	7,  // 17: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	9,  // 18: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	1,  // 19: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	6,  // 20: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	22, // 21: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	23, // 22: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	8,  // 23: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	10, // 24: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 7: twinstep.ledger.ListPresentResponse.set_aside:type_name -> twinstep.ledger.ListPresentResponse.SetAsideEntry
+	13, // 8: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	14, // 9: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	15, // 10: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
+	19, // 11: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	20, // 12: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	20, // 13: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
+	0,  // 14: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	5,  // 15: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	21, // 16: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	22, // 17: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	7,  // 18: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	9,  // 19: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 20: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	6,  // 21: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	23, // 22: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	24, // 23: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	8,  // 24: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	10, // 25: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -871,7 +886,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

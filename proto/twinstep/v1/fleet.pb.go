@@ -523,7 +523,9 @@ type Progress struct {
 	// The memory that it needs, if it has outgrown what is usual for its program.
 	MemoryBytes uint64 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// The time that it has lost by being set aside, since its worker started. It counts as started from then on.
-	AsideUs       uint64 `protobuf:"varint,7,opt,name=aside_us,json=asideUs,proto3" json:"aside_us,omitempty"`
+	AsideUs uint64 `protobuf:"varint,7,opt,name=aside_us,json=asideUs,proto3" json:"aside_us,omitempty"`
+	// It is set aside now. That is only for display.
+	SetAside      bool `protobuf:"varint,900,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *Progress) GetAsideUs() uint64 {
 		return x.AsideUs
 	}
 	return 0
+}
+
+func (x *Progress) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 // Failure gives an attempt back. A failure of the program that every machine would
@@ -938,6 +947,8 @@ type Orders struct {
 	// By attempt: the step in which a trusted replay of its job has ended. A run that is past that
 	// has gone wrong, and may never end. It is to fail in its next step, and commit as usual.
 	StopAfter map[uint64]uint64 `protobuf:"bytes,860,rep,name=stop_after,json=stopAfter,proto3" json:"stop_after,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By attempt: the one to set aside if it finds no slot. That goes on when a slot is free again.
+	Overtakes map[uint64]uint64 `protobuf:"bytes,900,rep,name=overtakes,proto3" json:"overtakes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Committed attempts whose job is still open.
 	Keep []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
 	Asks []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
@@ -1058,6 +1069,13 @@ func (x *Orders) GetHints() []*Hints {
 func (x *Orders) GetStopAfter() map[uint64]uint64 {
 	if x != nil {
 		return x.StopAfter
+	}
+	return nil
+}
+
+func (x *Orders) GetOvertakes() map[uint64]uint64 {
+	if x != nil {
+		return x.Overtakes
 	}
 	return nil
 }
@@ -1369,7 +1387,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x06shared\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x06shared\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05offer\x18\x04 \x01(\bR\x05offer\"\xd4\x01\n" +
+	"\x05offer\x18\x04 \x01(\bR\x05offer\"\xf2\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x12\n" +
@@ -1377,7 +1395,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\x12+\n" +
 	"\x06prefix\x18\x05 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\x12!\n" +
 	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x12\x19\n" +
-	"\baside_us\x18\a \x01(\x04R\aasideUs\"\x85\x01\n" +
+	"\baside_us\x18\a \x01(\x04R\aasideUs\x12\x1c\n" +
+	"\tset_aside\x18\x84\a \x01(\bR\bsetAside\"\x85\x01\n" +
 	"\aFailure\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
@@ -1397,7 +1416,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x90\x06\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x91\a\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1408,7 +1427,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x05tasks\x18\x06 \x03(\v2\x11.twinstep.v1.TaskR\x05tasks\x12)\n" +
 	"\x05hints\x18\xec\x04 \x03(\v2\x12.twinstep.v1.HintsR\x05hints\x12B\n" +
 	"\n" +
-	"stop_after\x18\xdc\x06 \x03(\v2\".twinstep.v1.Orders.StopAfterEntryR\tstopAfter\x12\x12\n" +
+	"stop_after\x18\xdc\x06 \x03(\v2\".twinstep.v1.Orders.StopAfterEntryR\tstopAfter\x12A\n" +
+	"\tovertakes\x18\x84\a \x03(\v2\".twinstep.v1.Orders.OvertakesEntryR\tovertakes\x12\x12\n" +
 	"\x04keep\x18\a \x03(\x04R\x04keep\x12$\n" +
 	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12:\n" +
 	"\rneed_not_send\x18\xda\x05 \x03(\v2\x15.twinstep.v1.KeptBlobR\vneedNotSend\x12*\n" +
@@ -1424,6 +1444,9 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x0finterchangeable\x18\x96\x05 \x01(\bR\x0finterchangeable\x12\x13\n" +
 	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\x1a<\n" +
 	"\x0eStopAfterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
+	"\x0eOvertakesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"<\n" +
 	"\bKeptBlob\x12\x18\n" +
@@ -1452,7 +1475,7 @@ func file_twinstep_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_fleet_proto_rawDescData
 }
 
-var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*EnrolRequest)(nil),  // 0: twinstep.v1.EnrolRequest
 	(*EnrolResponse)(nil), // 1: twinstep.v1.EnrolResponse
@@ -1470,49 +1493,51 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Printed)(nil),       // 13: twinstep.v1.Printed
 	(*Tail)(nil),          // 14: twinstep.v1.Tail
 	nil,                   // 15: twinstep.v1.Orders.StopAfterEntry
-	(*Stopwatch)(nil),     // 16: twinstep.v1.Stopwatch
-	(*Commitment)(nil),    // 17: twinstep.v1.Commitment
-	(*Answer)(nil),        // 18: twinstep.v1.Answer
-	(*Spec)(nil),          // 19: twinstep.v1.Spec
-	(*Prefix)(nil),        // 20: twinstep.v1.Prefix
-	(*Content)(nil),       // 21: twinstep.v1.Content
-	(*Task)(nil),          // 22: twinstep.v1.Task
-	(*Ask)(nil),           // 23: twinstep.v1.Ask
+	nil,                   // 16: twinstep.v1.Orders.OvertakesEntry
+	(*Stopwatch)(nil),     // 17: twinstep.v1.Stopwatch
+	(*Commitment)(nil),    // 18: twinstep.v1.Commitment
+	(*Answer)(nil),        // 19: twinstep.v1.Answer
+	(*Spec)(nil),          // 20: twinstep.v1.Spec
+	(*Prefix)(nil),        // 21: twinstep.v1.Prefix
+	(*Content)(nil),       // 22: twinstep.v1.Content
+	(*Task)(nil),          // 23: twinstep.v1.Task
+	(*Ask)(nil),           // 24: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	5,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	16, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
-	17, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	18, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	17, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
+	18, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	19, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
 	6,  // 5: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
 	10, // 6: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
 	8,  // 7: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
 	13, // 8: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
-	19, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
-	20, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
-	20, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
-	21, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
+	20, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
+	21, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
+	21, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
+	22, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
 	7,  // 13: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
-	19, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	22, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	20, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	23, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
 	8,  // 16: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
 	15, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
-	23, // 18: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	12, // 19: twinstep.v1.Orders.need_not_send:type_name -> twinstep.v1.KeptBlob
-	9,  // 20: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 21: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	14, // 22: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	14, // 23: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 24: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 25: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 26: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	11, // 27: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	26, // [26:28] is the sub-list for method output_type
-	24, // [24:26] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 18: twinstep.v1.Orders.overtakes:type_name -> twinstep.v1.Orders.OvertakesEntry
+	24, // 19: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	12, // 20: twinstep.v1.Orders.need_not_send:type_name -> twinstep.v1.KeptBlob
+	9,  // 21: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 22: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	14, // 23: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	14, // 24: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 25: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 26: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 27: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 28: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	27, // [27:29] is the sub-list for method output_type
+	25, // [25:27] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -1529,7 +1554,7 @@ func file_twinstep_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_fleet_proto_rawDesc), len(file_twinstep_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

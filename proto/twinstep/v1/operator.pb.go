@@ -812,7 +812,9 @@ type WorkerStatus struct {
 	// The slots that those need together. A job of several cores needs several.
 	RunningSlots uint32 `protobuf:"varint,5,opt,name=running_slots,json=runningSlots,proto3" json:"running_slots,omitempty"`
 	// It was trusted once, and is not now.
-	LostTrust     bool `protobuf:"varint,6,opt,name=lost_trust,json=lostTrust,proto3" json:"lost_trust,omitempty"`
+	LostTrust bool `protobuf:"varint,6,opt,name=lost_trust,json=lostTrust,proto3" json:"lost_trust,omitempty"`
+	// Those of its running attempts that are set aside, by its own word.
+	SetAside      uint32 `protobuf:"varint,900,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *WorkerStatus) GetLostTrust() bool {
 		return x.LostTrust
 	}
 	return false
+}
+
+func (x *WorkerStatus) GetSetAside() uint32 {
+	if x != nil {
+		return x.SetAside
+	}
+	return 0
 }
 
 type ListTokensRequest struct {
@@ -2001,7 +2010,7 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x0finclude_removed\x18\x02 \x01(\bR\x0eincludeRemoved\"g\n" +
 	"\x13ListWorkersResponse\x123\n" +
 	"\aworkers\x18\x01 \x03(\v2\x19.twinstep.v1.WorkerStatusR\aworkers\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xde\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xfc\x01\n" +
 	"\fWorkerStatus\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x17\n" +
@@ -2010,7 +2019,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\rR\arunning\x12#\n" +
 	"\rrunning_slots\x18\x05 \x01(\rR\frunningSlots\x12\x1d\n" +
 	"\n" +
-	"lost_trust\x18\x06 \x01(\bR\tlostTrust\"'\n" +
+	"lost_trust\x18\x06 \x01(\bR\tlostTrust\x12\x1c\n" +
+	"\tset_aside\x18\x84\a \x01(\rR\bsetAside\"'\n" +
 	"\x11ListTokensRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"]\n" +
 	"\x12ListTokensResponse\x12*\n" +

@@ -1510,7 +1510,9 @@ type Running struct {
 	Step  uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	RanMs int64                  `protobuf:"varint,2,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`
 	// From 0 to 1. Absent if the run's length is unknown.
-	Share         *float32 `protobuf:"fixed32,3,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	Share *float32 `protobuf:"fixed32,3,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	// It has made way for a small or urgent batch, or for lack of memory, and will go on from there.
+	SetAside      bool `protobuf:"varint,900,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1566,13 @@ func (x *Running) GetShare() float32 {
 		return *x.Share
 	}
 	return 0
+}
+
+func (x *Running) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 type Dispute struct {
@@ -2631,11 +2640,12 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\vfinished_by\x18\xf5\x03 \x01(\x04R\n" +
 	"finishedBy\x12\x1b\n" +
 	"\bfinishes\x18\xf6\x03 \x01(\x04R\bfinishes\x12\x1b\n" +
-	"\binherits\x18\xf7\x03 \x01(\x04R\binheritsJ\x04\b2\x103\"Y\n" +
+	"\binherits\x18\xf7\x03 \x01(\x04R\binheritsJ\x04\b2\x103\"w\n" +
 	"\aRunning\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
 	"\x06ran_ms\x18\x02 \x01(\x03R\x05ranMs\x12\x19\n" +
-	"\x05share\x18\x03 \x01(\x02H\x00R\x05share\x88\x01\x01B\b\n" +
+	"\x05share\x18\x03 \x01(\x02H\x00R\x05share\x88\x01\x01\x12\x1c\n" +
+	"\tset_aside\x18\x84\a \x01(\bR\bsetAsideB\b\n" +
 	"\x06_share\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +

@@ -14,13 +14,20 @@ import (
 
 func suspicion(w *pb.Worker) float64 { return float64(w.GetSuspicionMilli()) / 1000 }
 
+func inHand(s *pb.WorkerStatus) any {
+	if s.SetAside == 0 {
+		return s.Running
+	}
+	return terminal.Cell{Text: fmt.Sprintf("%d (%d set aside)", s.Running, s.SetAside), Right: true}
+}
+
 // Workers shows workers and their standing.
 var Workers = View[*pb.WorkerStatus]{
 	none:    "No worker has enrolled yet. `twinstep owner add NAME --slots N` prints a token to enrol with.",
 	headers: []string{"WORKER", "OWNER", "STATE", "REASON", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "VERSION"},
 	cells: func(s *pb.WorkerStatus) []any {
 		w := s.Worker
-		return []any{w.GetName(), w.GetOwner(), coloured(s.State), s.Reason, map[bool]string{true: "yes"}[w.GetTrusted()], s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(),
+		return []any{w.GetName(), w.GetOwner(), coloured(s.State), s.Reason, map[bool]string{true: "yes"}[w.GetTrusted()], s.Slots, inHand(s), w.GetVouched(), w.GetFaults(), w.GetDrifts(),
 			terminal.Cell{Text: fmt.Sprintf("%.1f", suspicion(w)), Right: true}, w.GetVersion()}
 	},
 	json: func(s *pb.WorkerStatus) any {
@@ -35,13 +42,14 @@ var Workers = View[*pb.WorkerStatus]{
 			Slots        uint32  `json:"slots"`
 			Running      uint32  `json:"running"`
 			RunningSlots uint32  `json:"running_slots"`
+			SetAside     uint32  `json:"set_aside,omitempty"`
 			Vouched      uint64  `json:"vouched"`
 			Faults       uint32  `json:"faults"`
 			Drifts       uint32  `json:"drifts"`
 			Suspicion    float64 `json:"suspicion"`
 			Version      string  `json:"version"`
 			Removed      bool    `json:"removed,omitempty"`
-		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.LostTrust, s.Slots, s.Running, s.RunningSlots, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
+		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.LostTrust, s.Slots, s.Running, s.RunningSlots, s.SetAside, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
 	},
 }
 
@@ -61,7 +69,7 @@ func LocalWorker(out *terminal.Output, s worker.Status) error {
 	row(s.Running > 0, "running", "%s on its %s, the oldest for %s", terminal.Count(s.Running, "job"), terminal.Count(s.Slots, "slot"), terminal.Brief(time.Since(s.RunningSince)))
 	row(s.Running > 0 && s.State != "working" && s.State != "offline", "", "it finishes what it has; `twinstep worker pause now` hands that back")
 	row(s.Queued > 0, "queued", "%s, waiting for a slot or a download", terminal.Count(s.Queued, "job"))
-	row(s.SetAside > 0, "set aside", "%s, which will go on when there is memory", terminal.Count(s.SetAside, "job"))
+	row(s.SetAside > 0, "set aside", "%s, which will go on when there is a slot and memory", terminal.Count(s.SetAside, "job"))
 	row(s.Kept > 0, "keeping", "%s, in case the referee asks; it is answering about %d now", terminal.Count(s.Kept, "finished run"), s.Answering)
 	row(true, "contributed", "%s core-hours (%s), in %s", humanize.FtoaWithDigits(s.CoreHours, 3),
 		terminal.Brief(time.Duration(s.CoreHours*float64(time.Hour))), terminal.Count(s.Runs, "run"))

@@ -110,10 +110,11 @@ func timeLeft(o *pb.Outlook) string {
 
 // runSoFar words how far a run says that it is.
 func runSoFar(r *pb.Running) string {
+	aside := map[bool]string{true: "set aside for now: "}[r.SetAside]
 	if r.Share == nil {
-		return fmt.Sprintf("%s so far, at step %d; its length is unknown", seconds(r.RanMs), r.Step)
+		return fmt.Sprintf("%s%s so far, at step %d; its length is unknown", aside, seconds(r.RanMs), r.Step)
 	}
-	return fmt.Sprintf("%d%% after %s, at step %d", int(100**r.Share), seconds(r.RanMs), r.Step)
+	return fmt.Sprintf("%s%d%% after %s, at step %d", aside, int(100**r.Share), seconds(r.RanMs), r.Step)
 }
 
 // RunningJobs lists those of the jobs that a worker is running.

@@ -117,6 +117,12 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 			}
 			orders.StopAfter[h.Id] = h.StopAfter
 		}
+		if h.Overtakes != 0 {
+			if orders.Overtakes == nil {
+				orders.Overtakes = map[uint64]uint64{}
+			}
+			orders.Overtakes[h.Id] = h.Overtakes
+		}
 		if !d.held[h.Id] && room > 0 {
 			addTask(h)
 			if hints := h.Hints(); hints != nil {
@@ -133,6 +139,7 @@ func (d *Conversation) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
 	return !d.canWait(l, orders.Tasks) && hasNew(orders.Tasks, d.sent.Tasks, func(t *pb.Task) item { return item{attempt: t.Attempt} }) ||
 		hasNew(orders.Asks, d.sent.Asks, func(a *pb.Ask) item { return item{a.Attempt, a.Serial} }) ||
 		!slices.EqualFunc(orders.NeedNotSend, d.sent.NeedNotSend, func(a, b *pb.KeptBlob) bool { return proto.Equal(a, b) }) && len(orders.Asks) > 0 ||
+		slices.ContainsFunc(orders.Run[:len(orders.Overtakes)], func(id uint64) bool { return orders.Overtakes[id] != d.sent.Overtakes[id] }) ||
 		hasNew(orders.Stagings, d.sent.Stagings, stagingItem) ||
 		hasNew(orders.Stagings, d.sent.Stagings, offerItem) ||
 		hasNew(orders.Probes, d.sent.Probes, func(p *pb.Probe) item { return item{attempt: p.Id} }) ||

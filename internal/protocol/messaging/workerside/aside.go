@@ -8,10 +8,12 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A run that is set aside gives up its slot and its memory, and is then like one that an earlier life of the worker has left: it goes
-// on from its trace file, before any new run starts. Its root is the same. The leader hears how much time it has lost, and allows for that.
+// A run is set aside when memory is short, or when the orders have another overtake it. It goes on before any new run
+// starts, and its root is the same. The leader hears how much time it has lost, and allows for that. There are three degrees:
 //
-// The usual way is [Planner.GivesWay], which loses no work. The last resort is [SetAside].
+//   - If only its slot is needed, it [Planner.StandsAside] between two steps, with its memory. That costs nothing.
+//   - If its memory is, it [Planner.GivesWay]: it is saved, and is then like one that an earlier life of the worker has left.
+//   - The last resort is [SetAside], which loses the work since its last checkpoint.
 
 // SetAside cuts a [Run] short at once, as [Stop] does. But its trace file is kept, so it ends with [Planner.WentAside].
 type SetAside struct{ ID ID }
@@ -28,6 +30,7 @@ const (
 
 // aside is what being set aside has done to an attempt.
 type aside struct {
+	overtakes     uint64 // the attempt that is to make way for it, as in the latest orders
 	memoryBytes   uint64 // zero unless it has outgrown what is usual
 	snapshotBytes uint64 // the most that it has on the disk beside its trace file
 	// isAside lasts until the run is past the furthest step that it had come to.
@@ -37,25 +40,96 @@ type aside struct {
 	losingSince  time.Time // zero unless it is losing time
 }
 
+// StandsAside reports whether a [Run] is to wait at the end of its step. That can change with each [Planner.Next], and so can [Planner.GivesWay].
+func (a *Planner) StandsAside(id ID) bool {
+	w := a.work(id)
+	return w != nil && w.stands
+}
+
+// overtaken returns the run that is to make way for an attempt, or nil if that has no slots to give.
+func (a *Planner) overtaken(t *attempt) *work {
+	if other := a.attempt(t.overtakes); other != nil && other.overtakes == 0 {
+		if w := a.work(other.run); w != nil && w.kind == running && !w.stopped && !w.stands {
+			return w
+		}
+	}
+	return nil
+}
+
+// planOvertaking starts the attempts that go ahead of all others. It works out afresh which runs stand aside, so those are always ones
+// that the leader has named. It reports whether other attempts must wait, since one of these does.
+func (a *Planner) planOvertaking(now time.Time) (othersWait bool) {
+	for i := range a.busy {
+		w := &a.busy[i]
+		if t := a.standing(w); t != nil { // that is no part of its run time
+			t.startedAt = t.startedAt.Add(now.Sub(a.overtakenAt))
+		}
+		w.stood, w.stands, w.mustGiveWay = w.stands, false, false
+	}
+	a.overtakenAt = now
+	for _, t := range a.wanted {
+		// A run that is leaving may need some steps to reach a state that an heir can take.
+		if t.overtakes != 0 && t.run != None && a.freeSlots() < 0 && !a.leaving.draining() {
+			if w := a.overtaken(t); w != nil {
+				w.stands = true
+			}
+		}
+	}
+	for _, t := range a.wanted {
+		if t.overtakes == 0 || !a.isReady(now, t) {
+			continue
+		}
+		w, lacking := a.overtaken(t), resources.Slots(t.task.Spec, a.cfg.Slots)-a.freeSlots()
+		switch {
+		case lacking > 0 && (w == nil || w.slots < lacking):
+		case a.hasRoom(t):
+			if lacking > 0 {
+				w.stands = true
+			}
+			a.start(now, t)
+		case w != nil:
+			w.mustGiveWay = t.queued()
+		}
+		othersWait = othersWait || t.queued()
+	}
+	for _, w := range a.busy {
+		othersWait, a.link.changed = othersWait || w.stands, a.link.changed || w.stands != w.stood
+	}
+	return othersWait
+}
+
+// standing returns the attempt of a run that stands aside, or nil.
+func (a *Planner) standing(w *work) *attempt {
+	if !w.stands {
+		return nil
+	}
+	return a.doing(w.id)
+}
+
 // GivesWay is asked whenever a [Run] could be saved. If it says so, the driver saves the run, and ends it with [Planner.WentAside].
-//
-// Steps are long, so the first run to ask is taken, unless a much larger or older one would do better. An old run is
-// a long one, and can afford to wait. If it is the only one that waits already, it does so in the place of a young one.
 func (a *Planner) GivesWay(now time.Time, id ID) bool {
-	w, waiting := a.work(id), countOf(a.busy, func(w work) bool { return w.waits() })
-	if w == nil || waiting == 0 {
-		return false
-	}
-	able := a.whoCouldGiveWay()
-	isBetter := func(other *work) bool {
-		return (waiting == 1 || !other.waits()) && a.hasDiskToSave(other) && a.doing(other.id).runUs(now)/2 > a.doing(id).runUs(now)
-	}
-	if !slices.Contains(able, w) || !a.hasDiskToSave(w) || slices.ContainsFunc(able, isBetter) {
+	w := a.work(id)
+	if w == nil || w.stopped || w.givesWay || !w.mustGiveWay && !a.isBestToGo(now, w) || !a.hasDiskToSave(w) {
 		return false
 	}
 	w.givesWay = true
 	a.doing(id).snapshotBytes += w.heldBytes
 	return true
+}
+
+// isBestToGo reports whether some work waits for memory, and this run should make room.
+//
+// Steps are long, so the first run to ask is taken, unless a much larger or older one would do better. An old run is
+// a long one, and can afford to wait. If it is the only one that waits already, it does so in the place of a young one.
+func (a *Planner) isBestToGo(now time.Time, w *work) bool {
+	waiting := countOf(a.busy, func(w work) bool { return w.waits() })
+	if waiting == 0 {
+		return false
+	}
+	able := a.whoCouldGiveWay()
+	return slices.Contains(able, w) && !slices.ContainsFunc(able, func(other *work) bool {
+		return (waiting == 1 || !other.waits()) && a.hasDiskToSave(other) && a.doing(other.id).runUs(now)/2 > a.doing(w.id).runUs(now)
+	})
 }
 
 // WentAside ends a [Run] whose trace file is kept under its ID, to go on from. saved says that it has left a new snapshot.
@@ -157,11 +231,8 @@ func (w *work) patience() time.Duration {
 	return d + runsWait
 }
 
-// countLostTime counts the time for which each attempt is held back by more memory than the leader had reckoned with.
+// countLostTime counts the time for which each attempt is overtaken, or is held back by more memory than the leader had reckoned with.
 func (a *Planner) countLostTime(now time.Time) {
-	if a.cfg.MemoryBytes == 0 {
-		return
-	}
 	unforeseen := a.crowded && (a.toAnswer().SpareBytes > 0 ||
 		slices.ContainsFunc(a.wanted, func(t *attempt) bool {
 			return !t.ended() && (t.memoryBytes+t.snapshotBytes > 0 || t.isAside || t.unfinished != None)
@@ -170,10 +241,18 @@ func (a *Planner) countLostTime(now time.Time) {
 		if !t.losingSince.IsZero() {
 			t.lost, t.losingSince = t.lost+now.Sub(t.losingSince), time.Time{}
 		}
-		w := a.work(t.run)
+		var w *work
+		if t.run != None {
+			w = a.work(t.run)
+		}
 		t.isAside = t.isAside && !t.ended() && (w == nil || t.step <= t.furthestStep)
-		if t.isAside || w != nil && (w.waits() || w.givesWay) || t.queued() && (unforeseen || t.lost > 0) {
+		if t.isAside || w != nil && (w.waits() || w.givesWay || w.stands) || t.queued() && (unforeseen || t.lost > 0) {
 			t.losingSince = now
 		}
 	}
+}
+
+// waitsAside reports whether an attempt is set aside at present.
+func (a *Planner) waitsAside(t *attempt) bool {
+	return t.queued() && t.isAside || t.run != None && a.StandsAside(t.run)
 }

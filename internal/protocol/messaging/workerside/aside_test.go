@@ -257,3 +257,47 @@ func TestLeasesNeverPassTheLimitAndAllWorkEnds(t *testing.T) {
 		t.Error("no answer ever had to force a run aside")
 	}
 }
+
+func TestARunStandsAsideForOneThatOvertakesItAndThenGoesOnFirst(t *testing.T) {
+	s := connected(t, 1)
+	o := &pb.Orders{Horizon: 5, Run: []uint64{2, 3}, Tasks: []*pb.Task{large(2), large(3), large(4)}}
+	s.pass(o, 5*time.Second)
+	s.expect("run 2")
+	o.Run, o.Overtakes = []uint64{4, 2, 3}, map[uint64]uint64{4: 2}
+	s.pass(o, time.Minute)
+	s.expect("run 4")
+	s.givesWay("run 2", false)
+	s.untilReport()
+	if p := s.progressOf(2); !s.StandsAside(s.ids["run 2"]) || !p.SetAside || p.RunUs > 10e6 || p.AsideUs < 50e6 || s.Activity().SetAside != 1 {
+		t.Fatalf("the run that is overtaken says %v", p)
+	}
+	s.Finished(s.ids["run 4"], commitment(4))
+	if s.expect(""); s.StandsAside(s.ids["run 2"]) || s.progressOf(2).SetAside {
+		t.Fatal("it has not gone on")
+	}
+}
+
+func TestARunIsSavedOnlyIfTheOneThatOvertakesItLacksMemory(t *testing.T) {
+	s, o := full(t, 15*gib, 0)
+	s.expect("run 2, run 3, run 4")
+	o.Run, o.Tasks, o.Overtakes = []uint64{5, 2, 3, 4}, append(o.Tasks, large(5)), map[uint64]uint64{5: 3}
+	s.orders(o)
+	s.expect("")
+	s.givesWay("run 2", false)
+	s.givesWay("run 3", true)
+	s.WentAside(s.ids["run 3"], time.Minute, 7, true)
+	s.expect("run 5")
+	s.Finished(s.ids["run 5"], commitment(5))
+	s.expect("run 3")
+}
+
+func TestAnAdmissionTestDoesNotWaitForALongRun(t *testing.T) {
+	s := connected(t, 1)
+	o := &pb.Orders{Horizon: 5, Run: []uint64{2}, Tasks: []*pb.Task{large(2)}}
+	s.orders(o)
+	o.Probes = []*pb.Probe{{Id: 1, Spec: large(0).Spec}, {Id: 2, Spec: large(0).Spec}}
+	s.orders(o)
+	s.expect("run 2")
+	s.pass(o, 3*time.Second)
+	s.expect("probe")
+}

@@ -95,7 +95,8 @@ func (a *Planner) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*p
 	a.wanted = make([]*attempt, 0, len(o.Run))
 	for _, id := range o.Run {
 		a.want(now, id, tasks[id])
-		a.attempt(id).stopAfter = o.StopAfter[id]
+		t := a.attempt(id)
+		t.stopAfter, t.overtakes = o.StopAfter[id], o.Overtakes[id]
 	}
 	for _, id := range o.Keep {
 		a.keep(id)

@@ -93,6 +93,9 @@ func (a *Planner) hasMemory(need resources.Usage) bool {
 	return !a.crowded
 }
 
+// IsCrowded reports whether any work waits for memory. Until then, no run [Planner.GivesWay].
+func (a *Planner) IsCrowded() bool { return a.crowded }
+
 // planMemory lets work have what it waits for, or makes room for that. Answers go first, since the referee will not wait.
 func (a *Planner) planMemory(now time.Time) {
 	if a.crowded = false; a.cfg.MemoryBytes == 0 {

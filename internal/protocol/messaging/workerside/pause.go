@@ -52,7 +52,7 @@ type Activity struct {
 	RunningSince time.Time `json:"running_since,omitzero"`
 	// Queued runs wait for a slot or a download. Kept ones are finished, and their jobs are still open.
 	Queued int `json:"queued"`
-	// SetAside counts the runs that have made room in memory, and will go on where they were.
+	// SetAside counts the runs that have made way for others, and will go on where they were.
 	SetAside  int `json:"set_aside,omitempty"`
 	Kept      int `json:"kept"`
 	Answering int `json:"answering"`
@@ -68,14 +68,14 @@ func (a *Planner) Activity() Activity {
 	}
 	for _, t := range a.attempts {
 		switch {
+		case a.waitsAside(t):
+			now.SetAside++
 		case t.run != None:
 			if now.Running++; now.Running == 1 || t.startedAt.Before(now.RunningSince) {
 				now.RunningSince = t.startedAt
 			}
 		case t.commitment != nil:
 			now.Kept++
-		case t.queued() && t.isAside:
-			now.SetAside++
 		case t.queued():
 			now.Queued++
 		}

@@ -153,7 +153,7 @@ func (a *Planner) held(now time.Time) []*pb.Progress {
 		}
 		if p.Started && t.commitment == nil {
 			p.Step, p.MemoryBytes, p.AsideUs = max(p.Step, t.furthestStep), t.memoryBytes, uint64(t.lost.Microseconds())
-			p.Prefix = t.prefixFor(now, a.link.seq, a.link.acked)
+			p.Prefix, p.SetAside = t.prefixFor(now, a.link.seq, a.link.acked), a.waitsAside(t)
 		}
 		held = append(held, p)
 	}

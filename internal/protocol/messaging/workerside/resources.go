@@ -56,7 +56,9 @@ func (a *Planner) beginRun(spec *pb.Spec, slots int, grownBytes uint64) ID {
 func (a *Planner) freeSlots() int {
 	free := a.cfg.Slots
 	for _, w := range a.busy {
-		free -= w.slots
+		if !w.stands {
+			free -= w.slots
+		}
 	}
 	return free
 }

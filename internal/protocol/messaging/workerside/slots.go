@@ -19,11 +19,14 @@ const (
 
 	// A disk that has hung must stop the runs.
 	maxSyncsPerSlot = 4
+
+	longestWaitOfProbe = time.Second
 )
 
 // A probe is an admission test. It takes a slot, ahead of any attempt.
 type probe struct {
 	order  *pb.Probe
+	since  time.Time // it could have started
 	run    ID
 	result *pb.ProbeResult
 	news   news
@@ -123,32 +126,53 @@ func (a *Planner) planRuns(now time.Time) {
 	} else if a.rest.on {
 		a.giveBack(a.rest.reason)
 	}
-	free := a.freeSlots()
-	for _, p := range a.probes {
-		if free > 0 && a.pause.kind == NotPaused && !a.leaving.draining() && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
-			free--
-			p.run = a.beginRun(p.order.Spec, 1, 0)
-			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
-		}
+	a.planProbes(now)
+	if a.planOvertaking(now) {
+		return
 	}
 	// An interrupted run gets its slot back before any other starts.
+	free := a.freeSlots()
 	for _, resuming := range []bool{true, false} {
 		for _, t := range a.wanted {
 			if free <= 0 {
 				return
 			}
-			// A slot does not wait for an input while other work is ready.
-			if resuming == (t.unfinished != None) && t.queued() && a.believed(now, t) && !t.lacksInput() && a.hasRoom(t) {
-				slots := resources.Slots(t.task.Spec, a.cfg.Slots)
-				if free -= slots; free < 0 {
+			if resuming == (t.unfinished != None) && a.isReady(now, t) && a.hasRoom(t) {
+				if free -= resources.Slots(t.task.Spec, a.cfg.Slots); free < 0 {
 					return // if narrower runs went past it, it might never have its slots
 				}
-				t.run, t.startedAt = a.beginRun(t.task.Spec, slots, t.memoryBytes), now
-				a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits()), a.hintsFor(t)})
-				t.unfinished = None
+				a.start(now, t)
 			}
 		}
 	}
+}
+
+// planProbes starts admission tests. One that finds no slot soon runs beside the others, or a small batch of a new program would wait for them.
+func (a *Planner) planProbes(now time.Time) {
+	for _, p := range a.probes {
+		if a.pause.kind != NotPaused || a.leaving.draining() || p.run != None || p.result != nil {
+			continue
+		}
+		if p.since.IsZero() {
+			p.since = now
+		}
+		free := a.freeSlots()
+		if (free > 0 || free == 0 && a.due(now, p.since.Add(longestWaitOfProbe))) && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
+			p.run = a.beginRun(p.order.Spec, 1, 0)
+			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
+		}
+	}
+}
+
+// isReady reports whether an attempt lacks only a slot and room. A slot does not wait for an input while other work is ready.
+func (a *Planner) isReady(now time.Time, t *attempt) bool {
+	return t.queued() && a.believed(now, t) && !t.lacksInput()
+}
+
+func (a *Planner) start(now time.Time, t *attempt) {
+	t.run, t.startedAt = a.beginRun(t.task.Spec, resources.Slots(t.task.Spec, a.cfg.Slots), t.memoryBytes), now
+	a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits()), a.hintsFor(t)})
+	t.unfinished = None
 }
 
 // believed reports whether an attempt is worth running. Once one that was over

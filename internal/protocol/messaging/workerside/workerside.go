@@ -48,10 +48,11 @@ type Planner struct {
 	traffic   traffic
 	stopwatch stopwatch
 
-	lastID  ID
-	busy    []work
-	freeing []ID // traces to free once no reply reads them
-	crowded bool // a run or an answer waits for memory
+	lastID      ID
+	busy        []work
+	freeing     []ID      // traces to free once no reply reads them
+	crowded     bool      // a run or an answer waits for memory
+	overtakenAt time.Time // when it was last worked out which runs stand aside
 	// keptForAnswers is the [resources.AnswerBytes] of all attempts.
 	keptForAnswers uint64
 
@@ -155,10 +156,12 @@ type work struct {
 	kind  workKind
 	reads ID // the trace that a reply reads
 
-	slots int // that a run takes
+	slots int // that a run takes, unless it stands aside
 	lease
 	// stopped says that it has been cut short, and givesWay that it is being saved, to be set aside.
 	stopped, givesWay bool
+	// Whether a run stands aside, whether it did before this plan, and whether the one that overtakes it needs its memory too.
+	stands, stood, mustGiveWay bool
 }
 
 type workKind int

@@ -107,6 +107,7 @@ type Party struct {
 	// When a deadline of theirs last stood still for a download.
 	DownloadingAt time.Duration
 	Crowded       time.Duration // see NoteCrowding
+	Overtaken     time.Duration // how long its runs have been, in all, for each slot
 	Owners        []*Owner      // of those
 	// Whether all of those are interchangeable, and whether the party seems to make none of its runs.
 	HasHeirs, Doubtful bool

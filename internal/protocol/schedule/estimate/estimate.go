@@ -37,6 +37,8 @@ type State struct {
 	Replays  Lane          // jobs that wait for a trusted worker
 	Ahead    time.Duration // the work to keep queued for each slot, in this plan
 	queued   int           // attempts granted and not committed
+	// Overtaking has the attempts for which others are set aside, and some that have ended.
+	Overtaking []*Attempt
 
 	// What has changed since the last plan.
 	StaleJobs    []*Job
@@ -56,6 +58,7 @@ type State struct {
 	HasVolunteers   bool          // that compete for their party's runs
 	TypicalRun      time.Duration // the mean of the attempts that are running
 	MeanRun         time.Duration // that, and at least the lead
+	LongestUnderWay time.Duration // see [State.Length]
 	UsualRisk       float64       // the mean over the fleet, by weight
 	Lag             time.Duration // how long the fleet usually takes to answer
 	crowded         time.Duration // see [State.NoteCrowding]

@@ -43,6 +43,9 @@ func (a *Attempt) share() float64 { return float64(a.Step) / float64(max(a.allSt
 // SeenRunning returns the least time that an attempt can have run for, by the leader's own
 // clock. It limits a claim of speed, with which a worker would win draws that it cannot serve.
 func (s *State) SeenRunning(a *Attempt) time.Duration {
+	if a.isUnweighed {
+		return 0
+	}
 	return s.Now - a.Began - a.queuedFor - s.Timeouts.Delay() - 2*s.Lag
 }
 

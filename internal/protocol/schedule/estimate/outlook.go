@@ -38,7 +38,7 @@ func (s *State) LookOut(q *Queue) {
 		return
 	}
 	o.madeAt = s.Now
-	if s.measureUnstarted(q); q.Run < LongRun && o.MeanRun < LongRun {
+	if s.measureUnstarted(q); q.Run < LongRun && o.MeanRun < LongRun && !q.MayOvertake {
 		o.End = 0
 		return
 	}

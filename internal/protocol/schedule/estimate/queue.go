@@ -55,13 +55,15 @@ type Queue struct {
 	InFront, InUndrawn bool
 	PassedOverAt       time.Duration // or zero if it has had a grant since
 	Wait               Wait
+	OvertakesAt        time.Duration // it looks for no runs to overtake before then
 
 	Offered bool // it had jobs left to start when the workers last dozed off
 
 	// Within one plan.
-	Starting uint32 // jobs that it starts
-	Urgent   bool
-	Held     bool // it starts no jobs beyond its sample
+	Starting    uint32 // jobs that it starts
+	Urgent      bool
+	MayOvertake bool // see overtaking.go
+	Held        bool // it starts no jobs beyond its sample
 }
 
 // Owed is the runs of one batch that a party was drawn for, and has yet to start.
@@ -75,8 +77,9 @@ type Owed struct {
 // A Debt is one of those runs.
 type Debt struct {
 	*Drawn
-	Job   *Job
-	Ahead bool // it was put in front of older ones
+	Job       *Job
+	Ahead     bool          // it was put in front of older ones
+	Overtaken time.Duration // its party's, when it was filed
 }
 
 func (s *State) NewQueue(b view.Batch) *Queue {
@@ -103,6 +106,12 @@ func (q *Queue) Tidy(o *Owed) {
 }
 
 func (q *Queue) Priority() int32 { return q.Batch.Priority }
+
+// Outranks reports whether a batch goes first by its priority.
+func (q *Queue) Outranks(other *Queue) bool { return q.Priority() > other.Priority() }
+
+// OutranksSome reports whether it does so over any batch that is running.
+func (s *State) OutranksSome(q *Queue) bool { return q.Priority() > s.Line.LowPriority }
 
 func (q *Queue) Unstarted() int {
 	if !q.Batch.Starting {

@@ -40,7 +40,7 @@ func (s *State) sumUp(w *Worker) {
 		p := &w.Paces[i]
 		p.tally, p.work.running, p.step.running, p.late = tally{}, 0, 0, false
 	}
-	w.SummedAt, w.summedSlowness, w.runTime = s.Now, w.Slowness, 0
+	w.SummedAt, w.summedSlowness, w.runTime, w.longestRun = s.Now, w.Slowness, 0, 0
 	slots, freeIn, behind := w.UsableSlots(), Longest, time.Duration(0)
 	for i, a := range w.Queue {
 		p, job := w.Pace(a.Timing), a.Job
@@ -52,7 +52,7 @@ func (s *State) sumUp(w *Worker) {
 		}
 		// Those that wait for a slot do not count, or many short ones would hide the long runs that they wait for.
 		if i < w.Slots {
-			w.runTime += a.Timing.Expected(job)
+			w.runTime, w.longestRun = w.runTime+a.Timing.Expected(job), max(w.longestRun, s.Length(a))
 		}
 		if i < slots {
 			freeIn = min(freeIn, a.Left)
@@ -100,7 +100,9 @@ func (s *State) TimeRuns(queues []*Queue) {
 			voters += float64(p.Weight)
 		}
 	}
+	s.LongestUnderWay = 0
 	for _, w := range s.Active {
+		s.LongestUnderWay = max(s.LongestUnderWay, w.longestRun)
 		total, running = total+float64(w.runTime), running+float64(min(len(w.Queue), w.Slots))
 		w.Paces = slices.DeleteFunc(w.Paces, func(p Pace) bool { return !p.Timing.Live() })
 		for i := range w.Paces {

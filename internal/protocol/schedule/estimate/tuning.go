@@ -108,6 +108,16 @@ const (
 	hurriedShare, leastHurriedRuns = 0.01, 16
 )
 
+// Overtaking.
+const (
+	// A batch is small beside a run that takes this many times as long as all of the batch would.
+	lengthPerSpan = 2
+	// A run waits for one that has no more than this part of its own time left.
+	runPerWorthWaiting = 4
+	// A run is usually saved at this speed.
+	savingBytesPerSecond = 256 << 20
+)
+
 // Timing.
 const (
 	// The referee times this many jobs of a batch, and tries at most this many if some fail.

@@ -24,6 +24,7 @@ type Worker struct {
 	measured              bool // enough of them to know its slowness
 	Evasive               bool // at its last check. See [patience.Supervisor.evades].
 	HasWide               bool
+	hasOvertaker          bool   // that has started, and is not late
 	Node                  uint32 // that it is connected to; 0 until this leader hears of it
 	HeardAt               time.Duration
 	Slots                 int
@@ -48,6 +49,7 @@ type Worker struct {
 	RefreshAt      time.Duration // until then, a heartbeat with no news brings none
 	summedSlowness float64
 	runTime        time.Duration // of the runs that have a slot
+	longestRun     time.Duration // of those
 	freeAt         time.Duration // one of those
 
 	WideRuns []int // the slots of each wide one that will outlast the lead
@@ -75,6 +77,7 @@ type Worker struct {
 	Reservation *Reservation  // or nil
 	Legacies    Legacies
 	Offers      []*Job // see placement/offers.go
+	OvertakenIn int    // which plan last had one of its runs overtaken
 }
 
 func (s *State) MarkStale(w *Worker) {
@@ -105,7 +108,7 @@ func (s *State) Refresh(w *Worker) {
 				w.charge(charge{late: load})
 			}
 			if a.memoryBytes > 0 {
-				w.Used.RunBytes += a.memory().RunBytes - resources.Holding(a.Job.Spec, 0).RunBytes
+				w.Used.RunBytes += a.Memory().RunBytes - resources.Holding(a.Job.Spec, 0).RunBytes
 			}
 			continue
 		// A cheat could take checks without limit, if it committed at once and never answered.
@@ -131,12 +134,15 @@ func (s *State) Refresh(w *Worker) {
 		switch {
 		case a.Started:
 			return 0
-		case a.Urgent:
+		case a.Overtakes != 0:
 			return 1
+		case a.Urgent:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	slices.SortStableFunc(w.Queue, func(a, b *Attempt) int { return rank(a) - rank(b) })
+	s.noteOvertaking(w)
 	s.sumUp(w)
 }
 
@@ -234,7 +240,7 @@ func (s *State) TimeUntilRoom(w *Worker, job *Job) time.Duration {
 		return 0
 	}
 	for _, a := range slices.SortedStableFunc(slices.Values(w.Queue), func(a, b *Attempt) int { return cmp.Compare(s.TimeLeft(w, a), s.TimeLeft(w, b)) }) {
-		if used.RunBytes -= min(used.RunBytes, a.memory().RunBytes); used.Within(w.Capacity) {
+		if used.RunBytes -= min(used.RunBytes, a.Memory().RunBytes); used.Within(w.Capacity) {
 			return s.TimeLeft(w, a)
 		}
 	}

@@ -13,10 +13,10 @@ import (
 
 // Heard is what a worker last said of an attempt.
 type Heard struct {
-	Step          uint64
-	Ran           time.Duration
-	Node          uint32
-	Running, Away bool
+	Step                    uint64
+	Ran                     time.Duration
+	Node                    uint32
+	Running, Away, SetAside bool
 }
 
 // LastHeard returns nothing unless the worker holds the attempt.
@@ -24,7 +24,7 @@ func (s Status) LastHeard(worker uint32, attempt uint64) Heard {
 	if worker > 0 && int(worker) <= len(s.Workers) {
 		w := s.Workers[worker-1]
 		if a := w.Attempt(attempt); a != nil {
-			return Heard{Step: a.Step, Ran: a.Ran, Node: w.Node, Running: running(a, w), Away: a.Granted() && !w.Present}
+			return Heard{Step: a.Step, Ran: a.Ran, Node: w.Node, Running: running(a, w), Away: a.Granted() && !w.Present, SetAside: a.SetAside && w.Present}
 		}
 	}
 	return Heard{}

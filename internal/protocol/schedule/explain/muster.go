@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -43,4 +44,17 @@ func (s Status) Present() map[uint32]uint32 {
 		}
 	}
 	return present
+}
+
+// Muster is [Status.Present], with what else the leader knows of those workers.
+func (s Status) Muster() *ledgerpb.ListPresentResponse {
+	m := &ledgerpb.ListPresentResponse{Slots: s.Present(), SetAside: map[uint32]uint32{}}
+	for _, w := range s.Active {
+		for _, a := range w.Queue {
+			if a.SetAside && w.Present {
+				m.SetAside[w.Id]++
+			}
+		}
+	}
+	return m
 }

@@ -92,7 +92,7 @@ func (s *Supervisor) calmUntil(w *estimate.Worker) time.Duration {
 			until, uneasy = min(until, a.Since+silence), uneasy || s.isFarBehind(a, estimate.Scale(a.Ran, 1/estimate.LeastOfEstimate))
 		} else {
 			until = min(until, max(a.Since, w.AdvancedAt)+min(silence, longestStall))
-			uneasy = uneasy || w.HasWide || w.Urgent > 0 && (!a.Urgent || s.outranked(a)) || s.Receiving(w)
+			uneasy = uneasy || w.HasWide || a.IsStuck() || a.AwaitsOvertaker() || w.Urgent > 0 && (!a.Urgent || s.outranked(a)) || s.Receiving(w)
 		}
 	}
 	if uneasy {
@@ -127,6 +127,7 @@ func (s *Supervisor) Check(w *estimate.Worker) {
 	s.allowForDownloads(w)
 	s.checkRuns(w, elapsed)
 	s.hasten(w)
+	s.unstick(w)
 	s.makeRoom(w)
 	s.checkAnswers(w)
 }

@@ -139,7 +139,7 @@ func (s *Supervisor) checkRuns(w *estimate.Worker, elapsed time.Duration) {
 		if a.HeldUp { // the cluster is the cause, so this time does not count
 			a.Began, a.Since = a.Began+elapsed, s.Now
 		}
-		if !a.Started && w.Urgent > 0 && s.outranked(a) || awaitsSlots(w, a) { // nor does the wait behind a higher priority, or for several slots
+		if !a.Started && w.Urgent > 0 && s.outranked(a) || awaitsSlots(w, a) || a.AwaitsOvertaker() { // nor does the wait behind a higher priority, or for several slots
 			a.Began += elapsed
 		}
 		if !a.Started { // it waits for a slot for as long as the runs before it advance
@@ -199,6 +199,20 @@ func (s *Supervisor) hasten(w *estimate.Worker) {
 			}
 		}
 		ahead = min(ahead+left, estimate.Longest)
+	}
+}
+
+// unstick has an attempt overtake a long run that it has ended up behind. That may have begun as it was granted, or be longer than was thought.
+func (s *Supervisor) unstick(w *estimate.Worker) {
+	for _, a := range w.Queue {
+		if !a.IsStuck() || s.Now-s.At(a.SinceMs) < s.Timeouts.Delay() || s.Full() {
+			continue
+		}
+		if way, ok := s.WayFor(w, a.Job); ok {
+			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Hasten{Hasten: &ledgerpb.Hasten{Attempt: a.Id, Overtakes: way.Id}}})
+			w.OvertakenIn = s.Plans
+			return
+		}
 	}
 }
 
@@ -290,6 +304,7 @@ func awaitsSlots(w *estimate.Worker, a *estimate.Attempt) bool {
 	})
 }
 
+// TimeUntil returns how long a drawn party still has. That moves by the time for which the leader has had its runs overtaken.
 func (s *Supervisor) TimeUntil(d estimate.Debt) time.Duration {
-	return s.At(d.SinceMs+d.AllowedMs) - s.Now
+	return s.At(d.SinceMs+d.AllowedMs) + s.Party(d.Party).Overtaken - d.Overtaken - s.Now
 }

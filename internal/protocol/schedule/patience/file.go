@@ -112,8 +112,8 @@ func (s *Supervisor) fileDebt(q *estimate.Queue, job *estimate.Job, d *estimate.
 		p.Owed[1] = append(p.Owed[1], o)
 	}
 	if o.Listed = true; s.IsBehind(job) {
-		o.Debts = slices.Insert(o.Debts, 0, estimate.Debt{Drawn: d, Job: job, Ahead: true})
+		o.Debts = slices.Insert(o.Debts, 0, estimate.Debt{Drawn: d, Job: job, Ahead: true, Overtaken: p.Overtaken})
 	} else {
-		o.Debts = append(o.Debts, estimate.Debt{Drawn: d, Job: job})
+		o.Debts = append(o.Debts, estimate.Debt{Drawn: d, Job: job, Overtaken: p.Overtaken})
 	}
 }

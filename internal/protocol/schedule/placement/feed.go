@@ -26,7 +26,10 @@ func (s *Scheduler) feed(queues []*estimate.Queue) {
 		}
 		rounds = slices.Insert(rounds, 0, quick(1/estimate.AboutAsFast), quick(estimate.AboutAsFast))
 	}
-	for _, due := range rounds {
+	for i, due := range rounds {
+		if i == len(rounds)-1 { // to wait behind a run is the worst place
+			s.overtake(queues)
+		}
 		for n := len(s.hungry); n > 0; {
 			n = s.turn(queues, n, due)
 		}
@@ -292,10 +295,7 @@ func (s *Scheduler) start(q *estimate.Queue, w *estimate.Worker) *estimate.Job {
 	if !q.MayStart() {
 		return nil
 	}
-	if index := q.Batch.Started + q.Starting; q.Next == nil || q.Next.Index != index {
-		q.Next = s.Unstarted(q, index)
-	}
-	job := q.Next
+	job := s.next(q)
 	if job == nil || w.Capacity.GetSecondsLeft() > 0 && !s.Timing(job).Known() {
 		return nil
 	}
@@ -312,6 +312,14 @@ func (s *Scheduler) start(q *estimate.Queue, w *estimate.Worker) *estimate.Job {
 	}
 	q.Starting++
 	return job
+}
+
+// next returns the job that a batch would start, or nil.
+func (s *Scheduler) next(q *estimate.Queue) *estimate.Job {
+	if index := q.Batch.Started + q.Starting; q.Next == nil || q.Next.Index != index {
+		q.Next = s.Unstarted(q, index)
+	}
+	return q.Next
 }
 
 // startForOthers opens a batch's next job, and grants it to nobody yet.

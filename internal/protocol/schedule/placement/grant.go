@@ -27,10 +27,14 @@ func (s *Scheduler) mayBegin(q *estimate.Queue, job *estimate.Job, w *estimate.W
 // prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.
 func (s *Scheduler) prospect(w *estimate.Worker, job *estimate.Job) time.Duration {
 	t := s.Timing(job)
-	if risk := w.Risk() - s.UsualRisk; risk > 0 {
-		return w.RunOn(t, job) + estimate.Scale(s.UsualAllowance(job, t.Run(job)), risk)
+	run := w.RunOn(t, job)
+	if job.Queue.MayOvertake && w.RebuildsState() { // which shares its cores, perhaps for all of so short a run
+		run += run / time.Duration(w.Slots)
 	}
-	return w.RunOn(t, job)
+	if risk := w.Risk() - s.UsualRisk; risk > 0 {
+		run += estimate.Scale(s.UsualAllowance(job, t.Run(job)), risk)
+	}
+	return run
 }
 
 // inTime reports whether w would finish a job about as soon as a typical worker that
@@ -84,7 +88,7 @@ func recordOn(w *estimate.Worker, job *estimate.Job) int {
 func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Worker, urgent bool, atMost time.Duration) {
 	t := s.Timing(job)
 	grant := &ledgerpb.Grant{
-		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: w.Id, Urgent: urgent,
+		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: w.Id, Urgent: urgent || s.way.Attempt != nil, Overtakes: s.way.IdOrZero(),
 		Platform: platform.Choose(w.Capacity.GetPlatforms(), job.Spec),
 	}
 	if w.Trusted {
@@ -97,10 +101,7 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	}
 	q.Grants, q.GrantedSlots = q.Grants+1, q.GrantedSlots+w.Width(job)
 	if q.GrantedAt, w.GrantedAt, q.Run = s.Now, s.Now, s.UsualRun(job); t.Known() || t.Guessed() {
-		finish := estimate.Scale(patience.AllowedRun(t, job, w.AssumedSlowness()), w.Turns(job)) + s.WaitForSlots(w, job)
-		if w.Queued >= w.Slots {
-			finish += min(w.Cover/time.Duration(w.Slots), estimate.Lead)
-		}
+		finish := estimate.Scale(patience.AllowedRun(t, job, w.AssumedSlowness()), w.Turns(job)) + s.waitOn(w, job)
 		grant.AllowedMs = min(s.Allowed(q, job, finish), max(atMost, s.UsualAllowance(job, finish))).Milliseconds()
 	}
 	s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: grant}})
@@ -127,4 +128,17 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 		s.virtual = max(s.virtual, q.Service)
 		q.Service = s.virtual + estimate.Scale(t.Run(job), estimate.Cores(job))
 	}
+}
+
+// waitOn returns the time that a deadline allows for a run to start.
+func (s *Scheduler) waitOn(w *estimate.Worker, job *estimate.Job) time.Duration {
+	switch a := s.way.Attempt; {
+	case s.way.Saves: // at the end of its step
+		return s.way.Wait + s.UsualRun(a.Job)/time.Duration(max(a.Job.Steps, 1))
+	case a != nil:
+		return s.way.Wait
+	case w.Queued >= w.Slots:
+		return s.WaitForSlots(w, job) + min(w.Cover/time.Duration(w.Slots), estimate.Lead)
+	}
+	return s.WaitForSlots(w, job)
 }

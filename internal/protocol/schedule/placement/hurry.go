@@ -30,7 +30,7 @@ func (s *Scheduler) hurry(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	case job.Roots == 1:
 		first := job.Attempts[slices.IndexFunc(job.Attempts, estimate.IsCommitted)]
 		grant.DeliverEarly = (q.AllStarted() && s.Backlog(q) <= q.Run || s.Critical(job, estimate.RunsAfterMishap+1)) && first.Run >= estimate.Lead && first.Worker.Present
-	case len(job.Attempts) == 0 && s.wantsHints(q, job, w):
+	case len(job.Attempts) == 0 && grant.Overtakes == 0 && s.wantsHints(q, job, w):
 		grant.HintEvery = max(trace.ExpectedSteps(job.Spec)/piecesPerRun, 1)
 	}
 }

@@ -52,7 +52,7 @@ func (s *Scheduler) lineUp(wallMs int64) {
 		q.InFront = true
 	}
 	for _, q := range l.Begun {
-		q.Urgent = s.IsUrgent(q)
+		q.Urgent, q.MayOvertake = s.IsUrgent(q), s.CouldOvertake(q)
 	}
 	s.findKin()
 }

@@ -40,6 +40,8 @@ type Scheduler struct {
 	offeredAt    time.Duration
 	sparesOffers bool // within one search for a grant
 
+	way estimate.Way // the run that the next grant overtakes, if any
+
 	// See room.go.
 	Reserved   []*estimate.Worker
 	reservedAt time.Duration

@@ -28,6 +28,7 @@ func (s *Scheduler) Plan(elapsed time.Duration, wallMs int64) []*ledgerpb.Comman
 	s.unhurried = s.longestDelay() * time.Duration(min(len(front), 1))
 	for _, q := range front {
 		s.LookOut(q)
+		q.MayOvertake = s.CouldOvertake(q)
 		s.unhurried = min(s.unhurried, min(q.Run, s.Now-q.OpenedAt)/estimate.NegligibleDelaysPerRun)
 	}
 	if s.Line.Many {

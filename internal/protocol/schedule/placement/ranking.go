@@ -93,7 +93,7 @@ func (s *Scheduler) owedElsewhere(q *estimate.Queue) map[string]time.Duration {
 	for _, p := range s.AllParties {
 		owing(p) // which drops those that are over
 		for _, o := range slices.Concat(p.Owed[:]...) {
-			if o.Queue != q && (o.Queue.Urgent || !q.Urgent) {
+			if o.Queue != q && (o.Queue.Urgent || !q.Urgent) && (o.Queue.MayOvertake || !q.MayOvertake) {
 				times[p.Name] += estimate.Scale(o.Queue.Run, float64(len(o.Debts)))
 			}
 		}
@@ -197,6 +197,9 @@ func (s *Scheduler) contendWith(q *estimate.Queue, r *ranking, p *estimate.Party
 		c.full = c.full && untilRoom == estimate.Longest
 		if s.putsOffCheck(q, w, r.job) {
 			untilRoom = estimate.Longest
+		}
+		if way, ok := s.WayFor(w, r.job); ok && slots > 0 && w.WithinBudget() && !w.Suspect {
+			free, slots = append(free, slot{finish: way.Wait + run + run/runPerOvertaking, run: run}), slots-1
 		}
 		free = s.appendSlots(free, w, r.job, slots, untilRoom, run, q.Urgent)
 	}

@@ -311,7 +311,7 @@ func (s *Scheduler) Fits(w *estimate.Worker, job *estimate.Job) bool {
 		return true
 	}
 	need := s.ToJoin(job, w.Capacity)
-	used := w.Used.Plus(need)
+	used := s.way.Freeing(w.Used.Plus(need))
 	if w.Width(job) > 1 && len(w.WideRuns) == 0 { // it waits for the memory of narrower runs, as it does for their slots
 		used.RunBytes = need.RunBytes
 	}

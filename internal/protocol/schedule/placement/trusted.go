@@ -21,11 +21,15 @@ func (s *Scheduler) serveTrusted(w *estimate.Worker) bool {
 		job, urgent = s.take(&s.Audits, w), false
 	}
 	if job != nil {
-		s.chargeForReplay(job)
-		s.SetUnheard(job, false)
-		s.grant(job.Queue, job, w, urgent, estimate.Longest)
+		s.grantReplay(job, w, urgent)
 	}
 	return job != nil
+}
+
+func (s *Scheduler) grantReplay(job *estimate.Job, w *estimate.Worker, urgent bool) {
+	s.chargeForReplay(job)
+	s.SetUnheard(job, false)
+	s.grant(job.Queue, job, w, urgent, estimate.Longest)
 }
 
 // takeUnheard takes a replay for an unheard worker, if there are so many others that it could be lost among them. Any

@@ -70,6 +70,8 @@ const (
 	leastStarters = 0.4
 	// After that, the others rank so many runs later in the draws.
 	keptForRuns = 2
+	// A party that would have to set a run aside ranks this part of a run later than an idle one.
+	runPerOvertaking = 8
 )
 
 // Offers.

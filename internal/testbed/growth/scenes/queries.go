@@ -103,6 +103,6 @@ func (node) ProposeNow(context.Context, ...*ledgerpb.Command) error             
 func (node) ProposeEach(context.Context, ...*ledgerpb.Command) error            { return nil }
 func (node) Backup(context.Context, io.Writer, func(ledger.Reader) error) error { return nil }
 func (node) Running(context.Context, []uint64) *ledgerpb.ListRunningResponse    { return nil }
-func (n node) Present(context.Context) (map[uint32]uint32, error) {
-	return n.Scheduler().Present(), nil
+func (n node) Present(context.Context) (*ledgerpb.ListPresentResponse, error) {
+	return n.Scheduler().Muster(), nil
 }

@@ -128,7 +128,7 @@ export async function owner(query) {
 export async function worker(query) {
   const [found, verdicts] = await Promise.all([get("workers", { worker: query.worker }), get("verdicts", query)]);
   if (found.workers.length !== 1) throw new Refusal(404, "there is no such worker");
-  const [tally] = found.workers, { worker, state, reason, slots, running } = tally.status;
+  const [tally] = found.workers, { worker, state, reason, slots, running, setAside } = tally.status;
   const admissions = await Promise.all(worker.admissions.map(async (a) => h("",
     await programName(a.program), " ", h("code.note", hex(a.program).slice(0, 12)), " ",
     a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted")));
@@ -144,7 +144,7 @@ export async function worker(query) {
     card("Its latest runs", "", facts(["Refuted", figure(tally.refuted, "warn")], ["Lost", figure(tally.lost, "warn")], ["Slow", slowness(tally)]), basis(found.basis)),
     card("Verdicts", "", verdictTable(verdicts.verdicts), pager("worker", query, verdicts.nextPage)),
     card("The worker", "", facts(
-      ["Now", slots ? `${count(slots, "slot")}, with ${count(running, "attempt")} in hand` : "offline"],
+      ["Now", slots ? `${count(slots, "slot")}, with ${count(running, "attempt")} in hand${setAside ? `, ${number(setAside)} of them set aside` : ""}` : "offline"],
       ["Enrolled", clock(worker.enrolledMs), worker.trusted && ", and trusted for replays"],
       ["Programs", admissions.length > 0 ? admissions : "none tested yet"])),
   ];

@@ -8,7 +8,8 @@ import { verdictTable } from "./verdicts.js";
 
 const maxInputShown = 400, maxOutputRead = 32 << 20;
 
-const soFar = ({ share, ranMs }) => (share === undefined ? `${duration(ranMs)} so far, length unknown` : `${Math.floor(100 * share)}% after ${duration(ranMs)}`);
+const soFar = ({ share, ranMs, setAside }) =>
+  (setAside ? "set aside for now: " : "") + (share === undefined ? `${duration(ranMs)} so far, length unknown` : `${Math.floor(100 * share)}% after ${duration(ranMs)}`);
 
 // runBar shows how far a run is, by its worker's word. One of unknown length gets no bar.
 export const runBar = (running, who) => [
