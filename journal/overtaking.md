@@ -61,6 +61,13 @@ With no mishap a small batch takes 7 to 8 s, which is 2.7. In most nights one of
 | A party's draws lapsed while its runs were overtaken, or once those could be overtaken no more. | Their deadlines move too, and they do not lapse while the party has no way. |
 | Each new leader let a run lose its own length again. It also believed only 2 s of the loss, since it had yet to time the batch. | The worker's figure counts toward the bound, and is weighed once the batch is timed. |
 
+## An independent attempt to break it
+
+It had a worker stall the run that overtakes, never start it, claim lost time through one and three elections, and flicker between draining and not. None gained a run's time. It found two things, which are mended and have tests:
+
+- A batch with more jobs than half of the slots waited 9 to 20 minutes with no cheat at all. Its checks were kept for a [deal](dealing.md), which is put off for as long as every slot has work.
+- A drawn worker could claim so much lost time that it had no way, and its draw then did not lapse: 9 minutes for 1. That excuse now rests only on what the leader knows, and a new leader moves no draw on a worker's word.
+
 ## What stands in the way
 
 - A lost machine costs a small batch its timeout of 10 s and more, which is 9 times its limit.

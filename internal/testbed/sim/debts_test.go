@@ -142,7 +142,7 @@ func TestABatchThatWaitsBesideAnotherIsToldWhy(t *testing.T) {
 	n.AddMany(2, Machine{})
 	n.Submit(Batch{Name: "long", Jobs: 2, Run: time.Hour})
 	n.Pass(time.Minute)
-	n.Submit(Batch{Name: "next", Jobs: 20, Run: time.Minute})
+	n.Submit(Batch{Name: "next", Jobs: 200, Run: time.Minute})
 	n.Pass(10 * time.Minute)
 	if got := n.Scheduler().Waits(n.Store)["next"]; !strings.Contains(got, "with other work") {
 		t.Errorf("it has started %d jobs, and the reason is %q", ledger.ReadBatch(n.Store, "next").Started, got)

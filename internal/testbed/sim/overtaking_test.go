@@ -13,8 +13,10 @@ import (
 const briefRun = 10 * time.Second
 
 // busyFleet has all its slots a tenth of the way through runs of ten minutes.
-func busyFleet(machines ...Machine) *Night {
-	n := New(*seed)
+func busyFleet(machines ...Machine) *Night { return busyFleetOf(*seed, machines...) }
+
+func busyFleetOf(seed uint64, machines ...Machine) *Night {
+	n := New(seed)
 	n.weather.fair = true
 	n.AddTrusted(1)
 	for _, m := range append(machines, Machine{}, Machine{}, Machine{}, Machine{Slots: 2}, Machine{Slots: 3}) {
@@ -36,10 +38,33 @@ func finishInGoodOrder(t *testing.T, n *Night) {
 
 func TestASmallBatchAndItsChecksDoNotWaitForLongRuns(t *testing.T) {
 	t.Parallel()
-	n := busyFleet()
+	for _, jobs := range []int{3, 6, 30} {
+		n := busyFleet()
+		n.Submit(Batch{Name: "small", Jobs: jobs, Run: briefRun})
+		if finishInGoodOrder(t, n); n.Took("small") > time.Duration(4+jobs/2)*briefRun || n.tally["runs set aside"] > 0 {
+			t.Errorf("%d jobs took %v, with %v", jobs, n.Took("small"), n.tally)
+		}
+	}
+}
+
+func TestADrawnPartyGainsNothingBySayingThatItHasNoWay(t *testing.T) {
+	t.Parallel()
+	const drawnAt, seedThatDrawsIt = fullRun/10 + briefRun, 11
+	n := busyFleetOf(seedThatDrawsIt, Machine{Behaviour: &gang.Behaviour{
+		Granted: func(r *gang.Run) {
+			if r.Takes < time.Minute {
+				r.FinishIn(r.Takes)
+			}
+		},
+		Reporting: func(h *gang.Host, report *pb.Report) {
+			for i := 0; h.Now() > drawnAt+2*time.Second && i < len(report.Held); i++ {
+				report.Held[i].AsideUs = 1 << 40
+			}
+		},
+	}})
 	n.Submit(Batch{Name: "small", Jobs: 3, Run: briefRun})
-	if finishInGoodOrder(t, n); n.Took("small") > 5*briefRun || n.tally["runs set aside"] > 0 {
-		t.Errorf("it took %v, with %v", n.Took("small"), n.tally)
+	if n.Pass(fullRun / 4); n.Took("small") == Forever {
+		t.Errorf("the batch still waits: %q", n.waits())
 	}
 }
 
@@ -81,9 +106,16 @@ func TestEndlessUrgentBatchesAtMostDoubleARunAndNoElectionMakesItLate(t *testing
 		for _, job := range ledger.ReadJobs(n.Store, ledger.ReadBatch(n.Store, "night"), nil) {
 			ended += min(ledger.Commitments(job), 1)
 		}
-		// A leader that has yet to time the long runs may give a draw too little time.
-		if r := finish(t, n, 100*fullRun); ended < 8 || lateRuns(n)+r.Suspected > 0 || r.ExtraRuns > 0 && !elections {
+		if r := finish(t, n, 100*fullRun); ended < 8 || lateRuns(n)+r.Suspected > 0 {
 			t.Errorf("with elections %v, %d of the first long runs had ended, and %d were late, in %v", elections, ended, lateRuns(n), r)
+		}
+		// The night's own draws wait behind a higher priority, and a leader that has yet to time the long runs may give one too little time.
+		for _, b := range ledger.ReadBatches(n.Store, nil) {
+			for _, job := range ledger.ReadJobs(n.Store, b, nil) {
+				if len(job.Attempts) > 2 && b.Name != "night" && !elections {
+					t.Errorf("%s had %d runs", job.Name, len(job.Attempts))
+				}
+			}
 		}
 	}
 }

@@ -1517,8 +1517,10 @@ type Attempt struct {
 	Party string          `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
 	State v1.AttemptState `protobuf:"varint,4,opt,name=state,proto3,enum=twinstep.v1.AttemptState" json:"state,omitempty"`
 	// It goes ahead of ordinary attempts in the worker's queue.
-	Urgent    bool  `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	GrantedMs int64 `protobuf:"varint,6,opt,name=granted_ms,json=grantedMs,proto3" json:"granted_ms,omitempty"`
+	Urgent bool `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// It goes ahead of those too, and its worker sets this other attempt aside for it. No rule of the game reads that.
+	Overtakes uint64 `protobuf:"varint,900,opt,name=overtakes,proto3" json:"overtakes,omitempty"`
+	GrantedMs int64  `protobuf:"varint,6,opt,name=granted_ms,json=grantedMs,proto3" json:"granted_ms,omitempty"`
 	// When it left the running state.
 	EndedMs int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	Root    []byte `protobuf:"bytes,8,opt,name=root,proto3" json:"root,omitempty"`
@@ -1711,6 +1713,13 @@ func (x *Attempt) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Attempt) GetOvertakes() uint64 {
+	if x != nil {
+		return x.Overtakes
+	}
+	return 0
 }
 
 func (x *Attempt) GetGrantedMs() int64 {
@@ -3323,7 +3332,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xdb\x12\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xfa\x12\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3331,6 +3340,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12/\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.twinstep.v1.AttemptStateR\x05state\x12\x16\n" +
 	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1d\n" +
+	"\tovertakes\x18\x84\a \x01(\x04R\tovertakes\x12\x1d\n" +
 	"\n" +
 	"granted_ms\x18\x06 \x01(\x03R\tgrantedMs\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x12\n" +

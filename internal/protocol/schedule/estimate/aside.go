@@ -92,9 +92,6 @@ func (s *State) hearAside(w *Worker, a *Attempt, p *pb.Progress) (grown bool) {
 		known = min(lost, s.Now-since)
 	}
 	believed := min(lost-known, max(most-a.excused, 0))
-	if a.Id < s.firstGrant && since == 0 {
-		w.delayDebts(a, believed)
-	}
 	a.excused, a.Began, a.StartedAt = a.excused+believed, a.Began+known+believed, min(a.StartedAt+known+believed, s.Now)
 	if a.Since = max(a.Since, w.AdvancedAt); known+believed > 0 || a.executable { // which could as well claim steps without end
 		a.Since = s.Now

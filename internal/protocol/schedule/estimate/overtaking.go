@@ -58,19 +58,14 @@ func (s *State) WayFor(w *Worker, job *Job) (best Way, found bool) {
 	}
 	var least time.Duration
 	for _, a := range w.Queue {
-		other := a.Job.Queue
-		if !a.Started || a.Overtakes != 0 || a.WasLate || a.Stopping || other == q || other.Outranks(q) || w.Width(job) > w.Width(a.Job) {
-			continue
-		}
-		length := s.Length(a)
-		if length < LongRun || !q.Outranks(other) && s.span(q)*lengthPerSpan > length || s.TimeLeft(w, a) < run/runPerWorthWaiting {
+		if !a.Started || a.WasLate || a.Stopping || !s.mayBeOvertaken(a, job) || s.TimeLeft(w, a) < run/runPerWorthWaiting {
 			continue
 		}
 		way := Way{Attempt: a, Wait: s.timeOfOvertakers(w, a)}
 		// It loses at most its own length in all, unless the last run to overtake it takes longer than was thought.
 		// Only its worker can tell a new leader what it has lost so far.
 		lost := max(s.Overtaken(a), microseconds(a.lostUs)) + way.Wait + run
-		if lost > length || way.Wait > Lead/2 || !s.findRoom(w, job, &way) || !way.Saves && w.Queued < w.Slots || !w.Lasts(way.Wait+run+s.TimeLeft(w, a)) {
+		if lost > s.Length(a) || way.Wait > Lead/2 || !s.findRoom(w, job, &way) || !way.Saves && w.Queued < w.Slots || !w.Lasts(way.Wait+run+s.TimeLeft(w, a)) {
 			continue
 		}
 		if cost := way.Wait + lost/runPerWorthWaiting; !found || cost < least {
@@ -78,6 +73,13 @@ func (s *State) WayFor(w *Worker, job *Job) (best Way, found bool) {
 		}
 	}
 	return best, found
+}
+
+// mayBeOvertaken is the part of that which rests on nothing that the run's worker says.
+func (s *State) mayBeOvertaken(a *Attempt, job *Job) bool {
+	q, other, length := job.Queue, a.Job.Queue, s.Length(a)
+	return a.Overtakes == 0 && other != q && !other.Outranks(q) && a.Worker.Width(job) <= a.Worker.Width(a.Job) && length >= LongRun &&
+		(q.Outranks(other) || s.span(q)*lengthPerSpan <= length) && s.Overtaken(a)+Scale(s.UsualRun(job), AboutAsFast) <= length
 }
 
 func (s *State) timeOfOvertakers(w *Worker, a *Attempt) (left time.Duration) {
@@ -126,17 +128,21 @@ func (a *Attempt) AwaitsOvertaker() bool {
 	return !a.Started && w.Present && w.Queued > w.Slots && w.hasOvertaker
 }
 
-// HasNoWay reports whether all that keeps a party from a run is other runs that are in time, and that it may not overtake.
-// The run's draw may have counted on one that has since been overtaken for long enough.
-func (s *State) HasNoWay(p *Party, d Debt) bool {
-	if s.Now < AbsentAfter && len(s.Queues) > 1 && s.At(d.SinceMs) < 0 { // a new leader has yet to learn which runs are long
-		return slices.ContainsFunc(p.Workers, func(w *Worker) bool { return len(w.Queue) > 0 })
-	}
-	if !d.Job.Queue.MayOvertake || s.Now-s.At(d.SinceMs) > 2*s.LongestUnderWay {
+// HasNoWay reports whether all that keeps a party from a run is long runs that are in time, and that the leader will not have
+// overtaken. The run's draw may have counted on one that has since been overtaken for long enough. No claim can make that so.
+func (s *State) HasNoWay(p *Party, job *Job) bool {
+	if !job.Queue.MayOvertake {
 		return false
 	}
-	inTime := func(a *Attempt) bool { return !a.WasLate }
-	return slices.ContainsFunc(p.Workers, func(w *Worker) bool {
-		return w.longestRun >= LongRun && slices.ContainsFunc(w.Queue, inTime) && w.WithinBudget() && !w.Suspect && s.CanRun(w, d.Job)
-	})
+	blocked := false
+	for _, w := range p.Workers {
+		if !s.Working(w) || !s.CanRun(w, job) {
+			continue
+		}
+		if w.Queued < w.Slots || slices.ContainsFunc(w.Queue, func(a *Attempt) bool { return a.WasLate || s.mayBeOvertaken(a, job) }) {
+			return false
+		}
+		blocked = blocked || w.longestRun >= LongRun
+	}
+	return blocked
 }

@@ -68,7 +68,7 @@ func (s *Supervisor) endOfWait(q *estimate.Queue, from time.Duration, d estimate
 
 // isLapsing reports whether a drawn party is late to start. Its time stands still while its earlier runs wait for their inputs.
 func (s *Supervisor) isLapsing(q *estimate.Queue, d estimate.Debt) bool {
-	if p := s.Party(d.Party); s.TimeUntil(d)+p.Crowded >= 0 || s.HasNoWay(p, d) {
+	if p := s.Party(d.Party); s.TimeUntil(d)+p.Crowded >= 0 || s.HasNoWay(p, d.Job) {
 		return false
 	}
 	shared := content.Size(content.InputBlobs(q.Batch.Shared))

@@ -31,9 +31,10 @@ const (
 )
 
 // mayDeal reports whether a batch is near enough to its end, and small enough. On a fleet that is half idle, draws do as well.
+// One that overtakes has no waves, and no slot ever comes free for it.
 func (s *Scheduler) mayDeal(q *estimate.Queue) bool {
 	jobs, places := int(q.Batch.Jobs), s.Places(q)
-	return q.Unstarted() <= dealtWaves*places && q.Run >= leastDealtRun && !q.Outlook.Uneven && !q.Batch.BothAtOnce && !q.Batch.Legs &&
+	return q.Unstarted() <= dealtWaves*places && q.Run >= leastDealtRun && !q.Outlook.Uneven && !q.Batch.BothAtOnce && !q.Batch.Legs && !q.MayOvertake &&
 		len(s.Roll) >= leastDealtParties && places/2 < jobs && jobs <= maxDealtJobsPerSlot*places && places <= view.JobsPerEntry
 }
 
