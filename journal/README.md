@@ -145,6 +145,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A slot does not wait for its trace to be synced](calm-night.md) | About one point of the calm night, which still misses its target. |
 | [A large model is timed after it has filled its memory, and its stretches and checkpoints follow its size](large-states.md) | Hashing takes 1.9% of a run of 4 GiB, against 8.2%. |
 | [New checkpoints are written over old ones](reused-checkpoints.md) | A restart loses an eighth of a run, against three quarters, with the same disk. |
+| [Pace checkpoints by a state's true size](checkpoints-by-size.md) | Simulated nights with cheats take 0.14 to 0.24 less of their limit, since no answer begins at step 0. |
 | [One snapshot moves a run to another machine](snapshots.md) | By argument. It holds 29 KB of leaves, against 1.6 MB of marks that could convict an heir. |
 | [A bookmark lets a run resume](long-runs.md) | 300 of 300 restarted runs resumed. |
 | [Limits on memory and disk follow from the job](worker-limits.md) | A slot with states of 256 MiB peaks at 1,100 MB, against 1,358. |
