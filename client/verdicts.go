@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
 
@@ -30,8 +31,13 @@ func VerdictKinds(word string) []pb.VerdictKind {
 }
 
 // WriteEvidence writes a fault verdict's self-contained evidence, which
-// `twinstep verify` checks with no cluster.
+// `twinstep verify` checks with no cluster. In place of a large state it holds the job's inputs, if those are smaller and lead to that state.
 func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64) error {
+	return c.WriteEvidenceCarrying(ctx, w, verdict, nil)
+}
+
+// WriteEvidenceCarrying is [Client.WriteEvidence] in the form that the caller chooses, unless that is nil.
+func (c *Client) WriteEvidenceCarrying(ctx context.Context, w io.Writer, verdict uint64, carries *pb.Carries) error {
 	r, err := read(ctx, c, (*node).GetEvidence, &pb.GetEvidenceRequest{Verdict: verdict})
 	if err != nil {
 		return err
@@ -39,10 +45,21 @@ func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64)
 	if err := c.CheckVersion(); err != nil { // or the file would claim a version that it does not have
 		return err
 	}
+	e := r.Evidence
+	switch {
+	case carries == nil:
+		e = evidence.Smaller(e, r.WithoutState)
+	case *carries == pb.Carries_CARRIES_UNSPECIFIED || len(evidence.BlobsOf(e)) == 0 && r.WithoutState == nil:
+	case r.WithoutState == nil:
+		return fmt.Errorf("the evidence of verdict %d cannot leave out its state, because %s", verdict, r.NeedsState)
+	default:
+		e = r.WithoutState
+		e.Carries = *carries
+	}
 	disk, release, err := c.Blobs(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return evidence.Write(w, r.Evidence, r.CaCertificate, disk)
+	return evidence.Write(w, e, r.CaCertificate, disk)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strconv"
@@ -19,11 +20,13 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
+	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -58,14 +61,34 @@ The first two are faults. With a join token, it lists those on that owner's work
 }
 
 func evidenceCommand(a *cli.App) *cobra.Command {
-	return a.Remote(&cobra.Command{
+	var carry string
+	command := &cobra.Command{
 		Use:   "evidence ID",
 		Short: "Print a fault verdict's self-contained evidence",
-		Long:  "Prints all that is needed to check a fault verdict, for the worker's owner or anyone else.",
+		Long: `Prints all that is needed to check a fault verdict, for the worker's owner or anyone else.
+
+That is the program, and the state before the wrong step. Once the job has been accepted, a state
+of over 7 MB gives way to all of the job's inputs, if those are smaller. "twinstep verify" then
+rebuilds the state, which takes as long as the run up to that step. --carry chooses for you:
+
+  state    the program and the state, which is the quickest to check
+  inputs   the program and its inputs
+  nothing  a few kB, for an owner whose worker still has the program and its inputs`,
 		Example: `  twinstep evidence 17 > 17.evidence
-  twinstep verify 17.evidence --ca "$PIN"`,
+  twinstep verify 17.evidence --ca "$PIN"
+  twinstep evidence 17 --carry nothing | twinstep verify - --ca "$PIN" --worker-data /var/lib/twinstep`,
 		Args: cli.Arguments("ID"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	}
+	// Trades the size of the file against the time to check it. The default is the smaller of the two forms that need nothing else.
+	// Choose "state" for a late step of a long run, and "nothing" if the inputs are large too. See journal/small-evidence.md.
+	command.Flags().StringVar(&carry, "carry", "", "put `WHAT` in the file: state, inputs or nothing")
+	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
+		carries, known := map[string]*pb.Carries{
+			"": nil, "state": pb.Carries_CARRIES_UNSPECIFIED.Enum(), "inputs": pb.Carries_CARRIES_INPUTS.Enum(), "nothing": pb.Carries_CARRIES_NOTHING.Enum(),
+		}[carry]
+		if !known {
+			return cli.BadInput(fmt.Errorf("--carry is state, inputs or nothing, not %q", carry))
+		}
 		const hint = "`twinstep verdicts` lists the ids. Drift is no fault, and has no evidence."
 		id, err := strconv.ParseUint(args[0], 10, 64)
 		if err != nil {
@@ -73,11 +96,11 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 		}
 		if terminal.IsTerminal(os.Stdout) {
 			var text strings.Builder
-			if err = c.WriteEvidence(ctx, &text, id); err == nil {
+			if err = c.WriteEvidenceCarrying(ctx, &text, id, carries); err == nil {
 				fmt.Fprintln(a.Out, terminal.PrintableLines(text.String()))
 			}
 		} else {
-			err = c.WriteEvidence(ctx, a.Out, id)
+			err = c.WriteEvidenceCarrying(ctx, a.Out, id, carries)
 		}
 		if err == nil {
 			terminal.Note("This cluster's pin, for `twinstep verify --ca`: %s", c.Pin())
@@ -87,7 +110,7 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 }
 
 func verifyCommand(a *cli.App) *cobra.Command {
-	var ca string
+	var ca, workerData string
 	var held claims
 	var programs sandbox.Config
 	command := &cobra.Command{
@@ -104,7 +127,8 @@ job had a file there that you lack, or may have looked for one of yours that it 
 the same goes for the files outside that folder, and for variables. --allow takes any of those on trust.
 --file accounts for a file under the name that you write, so give NAME=PATH if the jobs had another.
 
-For evidence, it re-runs the step, and exits 0 only if that proves the fault.
+For evidence, it re-runs the step, and exits 0 only if that proves the fault. If the file leaves out
+the state before that step, it first rebuilds that by a run from the start.
 
 Anyone can make a CA and certify any name with it. So ask the lab for its cluster's pin, and
 pass it as --ca. Without that, nothing checks who signed, and it exits 2 at best.
@@ -128,6 +152,7 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 	// Gains output that a program can parse. It is off because people read the default; turn it on in scripts. The gain was not measured. No
 	// journal entry is about it.
 	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")
+	command.Flags().StringVar(&workerData, "worker-data", "", "take the program and the inputs that evidence leaves out from the worker's directory `DIR`")
 	cli.AddSandboxFlags(command, &programs)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		pinned := cmd.Flags().Changed("ca") // an unset variable must not waive the check
@@ -159,19 +184,45 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 			err := verifyReceipt(a, in, args[0], held, checkCA)
 			return cmp.Or(err, unpinned)
 		}
-		h := sandbox.New(programs, trace.Honest)
-		defer h.Close()
-		proof, err := evidence.Verify(cmd.Context(), in, referee.Examiner(h.Retry))
-		if errors.Is(err, sandbox.ErrNoBuild) {
-			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, capture.NativeHint)
-		}
+		proof, err := verifyEvidence(cmd.Context(), in, args[0], workerData, programs, checkCA)
 		if err != nil {
-			return unverified(args[0], err)
-		}
-		if _, err := checkCA(proof.CA); err != nil {
 			return err
 		}
 		return cmp.Or(show.Proof(a.Out, proof), unpinned)
 	}
 	return command
+}
+
+func verifyEvidence(ctx context.Context, in io.Reader, name, workerData string, programs sandbox.Config, checkCA func(identity.Pin) (bool, error)) (*evidence.Proof, error) {
+	file, err := evidence.Open(in, func(c *pb.Content) (*os.File, error) {
+		if workerData == "" {
+			return nil, errors.New("no --worker-data was given")
+		}
+		return worker.OpenCached(workerData, c)
+	})
+	if err != nil {
+		return nil, unverified(name, err)
+	}
+	defer file.Close()
+	if _, err := checkCA(file.CA); err != nil {
+		return nil, err
+	}
+	steps := file.StepsToRebuild()
+	if steps > 0 {
+		terminal.Note("Rebuilding the state after step %d, which takes as long as the run did.", steps)
+	}
+	h := sandbox.New(programs, trace.Honest)
+	defer h.Close()
+	proof, err := file.Verify(ctx, referee.Examiner(h.Retry))
+	switch cannot := fmt.Errorf("cannot check %s: %w", name, err); {
+	case err == nil:
+		return proof, nil
+	case errors.Is(err, sandbox.ErrNoBuild):
+		return nil, cli.Exit(cannot, cli.ExitFailed, capture.NativeHint)
+	case errors.Is(err, evidence.ErrLacksBlob):
+		return nil, cli.Exit(cannot, cli.ExitFailed, "Give the worker's directory as --worker-data, or ask the lab for `twinstep evidence ID --carry inputs`.")
+	case steps > 0 && ctx.Err() == nil && !errors.Is(err, format.ErrOtherVersion):
+		return nil, cli.Exit(unverified(name, err), cli.ExitFailed, "Ask the lab for `twinstep evidence ID --carry state`, which needs no run.")
+	}
+	return nil, unverified(name, err)
 }

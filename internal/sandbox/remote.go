@@ -119,7 +119,7 @@ func (b *remote) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []by
 	if c.Answer.GetUnavailable() || !referee.RunsProgram(c.Ask.GetQuestion()) {
 		return referee.Examine(ctx, nil, c)
 	}
-	results, err := b.call(ctx, examineOp, c.Job, services{load: c.Load}, encode(c.Ask), encode(c.Answer), c.Certificate, encode(c.Accused))
+	results, err := b.call(ctx, examineOp, c.Job, services{load: c.Load}, encode(c.Ask), encode(c.Answer), c.Certificate, encode(c.Accused), truth(c.Rebuilds))
 	f := new(pb.Finding)
 	switch {
 	case errors.Is(err, trace.ErrProgram):

@@ -139,7 +139,7 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 		if err := errors.Join(proto.Unmarshal(more[0], ask), proto.Unmarshal(more[1], answer)); err != nil {
 			return nil, err
 		}
-		c := referee.Case{Job: job, Ask: ask, Answer: answer, Certificate: more[2], Load: s.loadBlob}
+		c := referee.Case{Job: job, Ask: ask, Answer: answer, Certificate: more[2], Load: s.loadBlob, Rebuilds: numberIn(more[4]) != 0}
 		if len(more[3]) > 0 {
 			c.Accused = new(pb.Evidence)
 			if err := proto.Unmarshal(more[3], c.Accused); err != nil {

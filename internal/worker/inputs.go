@@ -72,3 +72,8 @@ func (w *worker) suspectPacks(task *pb.Task) {
 		w.inputs.Suspect(c)
 	}
 }
+
+// OpenCached opens a program or an input that the worker with this directory has kept, unchecked. The worker may be running.
+func OpenCached(dir string, c *pb.Content) (*os.File, error) {
+	return os.Open(cache.Path(filepath.Join(dir, inputsDir), c.Sha256))
+}

@@ -193,7 +193,12 @@ func (s Lab) GetEvidence(ctx context.Context, req *pb.GetEvidenceRequest) (*pb.G
 	resp := pb.GetEvidenceResponse{CaCertificate: s.Config.CA.Certificate()}
 	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
 		if v := ledger.ReadVerdictByID(r, req.Verdict); v != nil && seesVerdict(ctx, v) {
-			resp.Evidence = ledger.ReadEvidence(r, req.Verdict)
+			if resp.Evidence = ledger.ReadEvidence(r, req.Verdict); resp.Evidence != nil {
+				var err error
+				if resp.WithoutState, err = ledger.WithoutState(r, v, resp.Evidence); err != nil {
+					resp.NeedsState = err.Error()
+				}
+			}
 		}
 	})
 	if resp.Evidence == nil {

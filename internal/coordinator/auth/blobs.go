@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -72,8 +73,9 @@ func inEvidenceAgainst(l *ledger.Ledger, r ledger.Reader, owner string, d blob.D
 			continue
 		}
 		for _, v := range ledger.FindVerdicts(r, 0, w.Id, nil) {
+			// The worker was given all of the job's inputs, and evidence that leaves the state out has them in its place.
 			e := ledger.ReadEvidence(r, v.Id)
-			if e != nil && slices.ContainsFunc(evidence.BlobsOf(e), func(c *pb.Content) bool { return bytes.Equal(c.Sha256, d[:]) }) {
+			if e != nil && slices.ContainsFunc(append(evidence.BlobsOf(e), content.InputBlobs(trace.WholeRun(e.GetTask().GetSpec()))...), func(c *pb.Content) bool { return bytes.Equal(c.Sha256, d[:]) }) {
 				return true
 			}
 		}

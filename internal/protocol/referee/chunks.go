@@ -25,7 +25,11 @@ func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the answer's chunks: %w", program.ErrUnfit, err)
 	}
-	if h.Job, err = h.Job.WithChunks(h.Job.Scratch(), given); err != nil {
+	top := h.rebuilt
+	if top == nil {
+		top = h.Job.Scratch()
+	}
+	if h.Job, err = h.Job.WithChunks(top, given); err != nil {
 		return nil, err
 	}
 	all := h.Job.Chunks
@@ -47,7 +51,7 @@ func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
 	case err != nil:
 		return nil, err
 	}
-	if e := f.Ruling.GetEvidence(); e != nil {
+	if e := f.Ruling.GetEvidence(); e != nil && !h.Rebuilds {
 		if e.Chunks, err = used.Pack(disk, h.Answer.Chunks); err != nil {
 			return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err)
 		}
@@ -73,14 +77,16 @@ func withoutPacks(task *pb.Task, answer *pb.Answer) (*pb.Task, *pb.Answer) {
 }
 
 // onItsOwnChunks returns the task and the answer of some evidence, changed so that
-// examining them takes no pack but the evidence's.
+// examining them takes no pack but those that the evidence has.
 func onItsOwnChunks(e *pb.Evidence) (*pb.Task, *pb.Answer) {
 	task, answer := proto.CloneOf(e.Task), proto.CloneOf(e.Answer)
-	for _, m := range task.GetSpec().GetFiles() {
-		m.Pack = new(pb.Content)
-	}
-	if b := task.GetSpec().GetBundle(); b != nil {
-		b.Software = nil
+	if e.Carries == pb.Carries_CARRIES_UNSPECIFIED {
+		for _, m := range task.GetSpec().GetFiles() {
+			m.Pack = new(pb.Content)
+		}
+		if b := task.GetSpec().GetBundle(); b != nil {
+			b.Software = nil
+		}
 	}
 	if leg := task.GetSpec().GetLeg(); leg.GetStart() != nil && program.KindOf(task.Spec) == program.Executable {
 		leg.Start = new(pb.Content)

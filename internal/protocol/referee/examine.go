@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/program"
@@ -28,6 +30,10 @@ type Case struct {
 	Accused *pb.Evidence
 	// Load returns the bytes of a state that is a blob.
 	Load func(*pb.Content) ([]byte, error)
+	// Rebuilds is for evidence that comes without its state. The job then has all of its inputs.
+	Rebuilds bool
+
+	rebuilt chunk.Store // has the chunks of that state, once it has been rebuilt
 }
 
 // Examine judges one answer by itself. For a delivery that passes its checks,
@@ -44,6 +50,13 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 	if c.Ask.GetQuestion().GetKind() == wholeState {
 		f, err = c.examineSnapshot()
 		return f, nil, err
+	}
+	if c.Rebuilds {
+		if err := c.rebuild(ctx, p); errors.Is(err, program.ErrUnfit) || ctx.Err() != nil {
+			return nil, nil, cmp.Or(ctx.Err(), err)
+		} else if err != nil {
+			return Failed(err), nil, nil
+		}
 	}
 	// Even a bad proof's states are loaded first, so that evidence never names
 	// bytes that nobody has.
@@ -103,15 +116,17 @@ func (examine Examiner) Reexamine(ctx context.Context, e *pb.Evidence, disk pack
 	}
 	task, answer := onItsOwnChunks(e)
 	c := Case{Job: trace.Job{Task: task, Input: input, Disk: disk}, Ask: e.Ask, Answer: answer, Certificate: e.WorkerCertificate, Load: load}
-	if e.Commitment != nil {
+	if c.Rebuilds = e.Carries != pb.Carries_CARRIES_UNSPECIFIED; e.Commitment != nil {
 		c.Accused = e
 	}
 	f, _, err := examine(ctx, c)
 	switch {
 	case err != nil:
 		return nil, err
+	case f.Failure != "":
+		return nil, fmt.Errorf("the answer cannot be judged here: %s", f.Failure)
 	case f.Unavailable:
-		return nil, errors.New("the answer cannot be judged: it is empty, its question is invalid, or the program failed here")
+		return nil, errors.New("the answer cannot be judged: it is empty, its question is invalid, or a part of its state is missing")
 	case f.Ruling.GetEvidence() == nil:
 		return nil, errors.New("the answer shows no fault")
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -29,7 +30,8 @@ import (
 // An evidence file is a few lines for people, and then blocks of base64: the
 // CA's certificate, the [pb.Evidence], and each blob that it names: the
 // program unless it is built in, the input, the states, and the chunks that the step
-// touched. An executable's input files are not among them.
+// touched. An executable's input files are not among them. A smaller file has
+// those in place of the states and the chunks, or has no blobs: see [pb.Carries].
 const (
 	evidenceTitle = "twinstep evidence, format " // and the version, which ends the first line
 
@@ -51,7 +53,7 @@ type Proof struct {
 	Ruling        *pb.Ruling
 }
 
-// Write writes e as a file that needs nothing else. The disk has the blobs that e names.
+// Write writes e as a file. The disk has the blobs that e names.
 // The file has the version that e was signed under, so the release of that time can check it too.
 func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	worker, pin, err := identity.CheckWorker(caDER, e.GetWorkerCertificate())
@@ -70,24 +72,33 @@ func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	if leg := spec.GetLeg(); leg != nil {
 		fmt.Fprintf(out, "leg      %d, after step %d\n", leg.Number, leg.After)
 	}
+	if note := notes[e.GetCarries()]; note != "" {
+		fmt.Fprintf(out, "state    %s\n", note)
+	}
 	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), trace.InWholeRun(spec, q.GetFirstState()), trace.InWholeRun(spec, q.GetLastState()))
 	writeBlock(out, caBlock, bytes.NewReader(caDER))
 	writeBlock(out, answerBlock, bytes.NewReader(record))
 	for _, c := range BlobsOf(e) {
-		if err := writeBlob(out, c, disk); err != nil {
+		if err := copyBlob(c, disk, func(data io.Reader) error { return writeBlock(out, blobBlock, data) }); err != nil {
 			return fmt.Errorf("blob %x: %w", c.GetSha256(), err)
 		}
 	}
 	return out.Flush()
 }
 
-func writeBlob(out *bufio.Writer, c *pb.Content, disk pack.Disk) error {
+var notes = map[pb.Carries]string{
+	pb.Carries_CARRIES_INPUTS:  "is rebuilt from the program and the inputs in this file",
+	pb.Carries_CARRIES_NOTHING: "is rebuilt from the program and the inputs, which are not in this file",
+}
+
+// copyBlob has use read all of a blob, and then checks what it has read.
+func copyBlob(c *pb.Content, disk pack.Disk, use func(io.Reader) error) error {
 	data, err := pack.Bytes(disk, c)
 	if err != nil {
 		return err
 	}
 	digest := sha256.New()
-	if err := writeBlock(out, blobBlock, io.TeeReader(data, digest)); err != nil {
+	if err := use(io.TeeReader(data, digest)); err != nil {
 		return err
 	}
 	if n, _ := data.Seek(0, io.SeekCurrent); !content.Valid(c) || n != data.Size() || !bytes.Equal(digest.Sum(nil), c.Sha256) {
@@ -118,9 +129,32 @@ func decodeEvidence(record []byte) (*pb.Evidence, error) {
 
 // BlobsOf returns the blobs that go into the file of a piece of evidence.
 func BlobsOf(e *pb.Evidence) []*pb.Content {
-	spec := e.GetTask().GetSpec()
-	all := append([]*pb.Content{content.OfProgram(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
-	return slices.DeleteFunc(append(all, e.GetChunks()), func(c *pb.Content) bool { return !content.IsBlob(c) })
+	if e.GetCarries() == pb.Carries_CARRIES_NOTHING {
+		return nil
+	}
+	return blobsToCheck(e)
+}
+
+// blobsToCheck returns those that it takes to check some evidence, whether or not its file has them.
+func blobsToCheck(e *pb.Evidence) (all []*pb.Content) {
+	if spec := e.GetTask().GetSpec(); e.GetCarries() == pb.Carries_CARRIES_UNSPECIFIED {
+		all = slices.Concat([]*pb.Content{content.OfProgram(spec), spec.GetInput()}, e.GetAnswer().GetStates(), []*pb.Content{e.GetChunks()})
+	} else {
+		all = content.Blobs(trace.WholeRun(spec))
+	}
+	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
+}
+
+// A file with up to so many bytes of blobs is under 10 MB, and can be sent by mail.
+const smallBytes = 7_000_000
+
+// Smaller returns the form that suits most readers, given one that has the state and one, or nil, that has the inputs. Either
+// file needs nothing else. To rebuild a state takes as long as the run up to it, so a small one is always carried.
+func Smaller(withState, withInputs *pb.Evidence) *pb.Evidence {
+	if size := content.Size(BlobsOf(withState)); withInputs != nil && size > max(smallBytes, content.Size(BlobsOf(withInputs))) {
+		return withInputs
+	}
+	return withState
 }
 
 // An Examiner judges the signed answer in a file. Package referee has them.
@@ -132,22 +166,59 @@ type Examiner interface {
 // is a fault. It believes nothing in the file: it checks the signatures, and
 // examines the answer afresh.
 func Verify(ctx context.Context, r io.Reader, examiner Examiner) (*Proof, error) {
-	disk := spool.New("", nil)
-	defer disk.Close()
-	file, err := readEvidence(r, disk)
+	file, err := Open(r, nil)
 	if err != nil {
 		return nil, err
 	}
-	e := file.evidence
-	if err := checkRules(file.version, e.Task); err != nil {
-		return nil, fmt.Errorf("%s/%s signed this answer, but %w", file.worker.Owner, file.worker.Name, err)
+	defer file.Close()
+	return file.Verify(ctx, examiner)
+}
+
+// ErrLacksBlob means that a file does not carry its program and inputs, and that one of them is not at hand.
+var ErrLacksBlob = errors.New("it leaves out the job's program and inputs")
+
+// Open reads a file and checks its signatures, but runs nothing. find opens the blobs that the file leaves out, and may be nil.
+func Open(r io.Reader, find func(*pb.Content) (*os.File, error)) (*File, error) {
+	disk := spool.New("", find)
+	f, err := readEvidence(r, disk)
+	if err != nil {
+		disk.Close()
+		return nil, err
 	}
-	ruling, err := examiner.Reexamine(ctx, e, disk)
+	f.disk = disk
+	return f, nil
+}
+
+// Close frees the disk that the file's blobs have taken.
+func (f *File) Close() { f.disk.Close() }
+
+// StepsToRebuild returns how many steps [File.Verify] takes in order to get the state that the file leaves out.
+func (f *File) StepsToRebuild() uint64 {
+	if f.evidence.Carries == pb.Carries_CARRIES_UNSPECIFIED {
+		return 0
+	}
+	return max(trace.InWholeRun(f.evidence.Task.GetSpec(), f.evidence.Ask.GetQuestion().GetFirstState()), 1) - 1
+}
+
+// Verify is the rest of the function of that name.
+func (f *File) Verify(ctx context.Context, examiner Examiner) (*Proof, error) {
+	e := f.evidence
+	if err := checkRules(f.version, e.Task); err != nil {
+		return nil, fmt.Errorf("%s/%s signed this answer, but %w", f.worker.Owner, f.worker.Name, err)
+	}
+	if e.Carries == pb.Carries_CARRIES_NOTHING {
+		for _, c := range blobsToCheck(e) {
+			if err := copyBlob(c, f.disk, func(data io.Reader) error { _, err := io.Copy(io.Discard, data); return err }); err != nil {
+				return nil, fmt.Errorf("%w, and the blob %x of %d bytes is not at hand: %w", ErrLacksBlob, c.Sha256, c.Size, err)
+			}
+		}
+	}
+	ruling, err := examiner.Reexamine(ctx, e, f.disk)
 	if err != nil {
 		return nil, err
 	}
 	ruling.Step = trace.InWholeRun(e.Task.Spec, ruling.Step)
-	return &Proof{CA: file.ca, Owner: file.worker.Owner, Worker: file.worker.Name, Task: e.Task, Ruling: ruling}, nil
+	return &Proof{CA: f.CA, Owner: f.worker.Owner, Worker: f.worker.Name, Task: e.Task, Ruling: ruling}, nil
 }
 
 // checkRules returns an error unless this program would take a task's steps exactly as its worker had to.
@@ -172,16 +243,19 @@ func checkRules(signed format.Numbers, task *pb.Task) error {
 	return fmt.Errorf("only %w can run its step again: check it with a release whose jail has version %d", format.ErrOtherVersion, signed.Jail)
 }
 
-// An evidenceFile is intact and signed. Whether it shows a fault is another matter.
-type evidenceFile struct {
+// A File is intact and signed. Whether it shows a fault is another matter.
+type File struct {
+	// CA is as in a [Proof].
+	CA identity.Pin
+
 	version  format.Numbers
-	ca       identity.Pin
+	disk     *spool.Spool
 	worker   identity.Peer
 	evidence *pb.Evidence
 }
 
 // readEvidence puts the file's blobs on the disk.
-func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
+func readEvidence(r io.Reader, disk pack.Disk) (*File, error) {
 	read := sha256.New()
 	// Editors add or remove a line break at the end. This one makes up for the last line's own.
 	in := bufio.NewReader(io.TeeReader(io.MultiReader(r, strings.NewReader("\n")), read))
@@ -208,12 +282,15 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 		return nil, fmt.Errorf("the signed answer is damaged: %w", err)
 	}
 	e.Format = version
-	f := &evidenceFile{version: numbers, evidence: e}
-	if f.worker, f.ca, err = identity.CheckWorker(caDER, e.WorkerCertificate); err != nil {
+	f := &File{version: numbers, evidence: e}
+	if f.worker, f.CA, err = identity.CheckWorker(caDER, e.WorkerCertificate); err != nil {
 		return nil, err
 	}
 	if !trace.EvidenceSignedUnder(numbers, f.worker.Key, e) {
 		return nil, errors.New("the worker did not sign this answer")
+	}
+	if !fitsItsForm(e) {
+		return nil, errAltered
 	}
 	for _, c := range BlobsOf(e) {
 		draft, err := disk.Draft()
@@ -238,7 +315,22 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	}
 	written.Write(padding)
 	if !bytes.Equal(read.Sum(nil), written.Sum(nil)) {
-		return nil, errors.New("the file has been altered")
+		return nil, errAltered
 	}
 	return f, nil
+}
+
+var errAltered = errors.New("the file has been altered")
+
+// fitsItsForm checks what no signature covers in evidence that leaves out its state: that it has no chunks, and has the bytes of its small inputs.
+func fitsItsForm(e *pb.Evidence) bool {
+	if e.Carries == pb.Carries_CARRIES_UNSPECIFIED {
+		return true
+	}
+	for c := range content.Packs(trace.WholeRun(e.Task.GetSpec())) {
+		if !content.Valid(c) {
+			return false
+		}
+	}
+	return notes[e.Carries] != "" && e.Chunks == nil
 }

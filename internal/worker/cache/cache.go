@@ -73,9 +73,10 @@ func (ca *Cache) ReceivedBytes() uint64 { return ca.received.Load() }
 
 func (ca *Cache) count(bytes int64) { ca.received.Add(uint64(bytes)) }
 
-func (ca *Cache) path(digest []byte) string {
-	return filepath.Join(ca.cfg.Dir, hex.EncodeToString(digest))
-}
+// Path returns where the cache in a directory keeps a blob.
+func Path(dir string, digest []byte) string { return filepath.Join(dir, hex.EncodeToString(digest)) }
+
+func (ca *Cache) path(digest []byte) string { return Path(ca.cfg.Dir, digest) }
 
 // Fetch gets c into the cache, if it is a blob. It fails only if ctx ends or the disk does.
 func (ca *Cache) Fetch(ctx context.Context, c *pb.Content) error {

@@ -150,6 +150,59 @@ func (VerdictKind) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{1}
 }
 
+// Carries says what a file of evidence holds, so that its step can be taken again.
+type Carries int32
+
+const (
+	// The program, its standard input, and the state before the step.
+	Carries_CARRIES_UNSPECIFIED Carries = 0
+	// The program and all of its inputs. Whoever checks it rebuilds the state by a run from the start.
+	Carries_CARRIES_INPUTS Carries = 1
+	// Only their digests. Whoever checks it must have them, and rebuilds the state likewise.
+	Carries_CARRIES_NOTHING Carries = 2
+)
+
+// Enum value maps for Carries.
+var (
+	Carries_name = map[int32]string{
+		0: "CARRIES_UNSPECIFIED",
+		1: "CARRIES_INPUTS",
+		2: "CARRIES_NOTHING",
+	}
+	Carries_value = map[string]int32{
+		"CARRIES_UNSPECIFIED": 0,
+		"CARRIES_INPUTS":      1,
+		"CARRIES_NOTHING":     2,
+	}
+)
+
+func (x Carries) Enum() *Carries {
+	p := new(Carries)
+	*p = x
+	return p
+}
+
+func (x Carries) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Carries) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_v1_game_proto_enumTypes[2].Descriptor()
+}
+
+func (Carries) Type() protoreflect.EnumType {
+	return &file_twinstep_v1_game_proto_enumTypes[2]
+}
+
+func (x Carries) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Carries.Descriptor instead.
+func (Carries) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{2}
+}
+
 // Commitment is a worker's signed word that its trace has this root.
 type Commitment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1110,7 +1163,9 @@ type Evidence struct {
 	Format string `protobuf:"bytes,460,opt,name=format,proto3" json:"format,omitempty"`
 	// Set if the worker was judged in its absence, with the claims of one section. The ask then names that section,
 	// and the answer has only the state before it.
-	Commitment    *Commitment `protobuf:"bytes,520,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Commitment *Commitment `protobuf:"bytes,520,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// What its file holds beside this message. The ledger's own evidence always has the state.
+	Carries       Carries `protobuf:"varint,751,opt,name=carries,proto3,enum=twinstep.v1.Carries" json:"carries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1247,13 @@ func (x *Evidence) GetCommitment() *Commitment {
 		return x.Commitment
 	}
 	return nil
+}
+
+func (x *Evidence) GetCarries() Carries {
+	if x != nil {
+		return x.Carries
+	}
+	return Carries_CARRIES_UNSPECIFIED
 }
 
 var File_twinstep_v1_game_proto protoreflect.FileDescriptor
@@ -1284,7 +1346,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\rbuilds_differ\x18\x14 \x01(\bR\fbuildsDiffer\x12\x14\n" +
 	"\x05place\x18\x15 \x01(\tR\x05place\x12\x1e\n" +
 	"\n" +
-	"in_absence\x18\x88\x04 \x01(\bR\tinAbsence\"\xb2\x02\n" +
+	"in_absence\x18\x88\x04 \x01(\bR\tinAbsence\"\xe3\x02\n" +
 	"\bEvidence\x12%\n" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +
@@ -1294,7 +1356,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x06format\x18\xcc\x03 \x01(\tR\x06format\x128\n" +
 	"\n" +
 	"commitment\x18\x88\x04 \x01(\v2\x17.twinstep.v1.CommitmentR\n" +
-	"commitment*\x80\x02\n" +
+	"commitment\x12/\n" +
+	"\acarries\x18\xef\x05 \x01(\x0e2\x14.twinstep.v1.CarriesR\acarries*\x80\x02\n" +
 	"\fQuestionKind\x12\x1d\n" +
 	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +
@@ -1309,7 +1372,11 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17VERDICT_KIND_WRONG_STEP\x10\x01\x12\x1a\n" +
 	"\x16VERDICT_KIND_BAD_PROOF\x10\x02\x12\x16\n" +
-	"\x12VERDICT_KIND_DRIFT\x10\x03B;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\x12VERDICT_KIND_DRIFT\x10\x03*K\n" +
+	"\aCarries\x12\x17\n" +
+	"\x13CARRIES_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eCARRIES_INPUTS\x10\x01\x12\x13\n" +
+	"\x0fCARRIES_NOTHING\x10\x02B;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_game_proto_rawDescOnce sync.Once
@@ -1323,54 +1390,56 @@ func file_twinstep_v1_game_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_game_proto_rawDescData
 }
 
-var file_twinstep_v1_game_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twinstep_v1_game_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_twinstep_v1_game_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinstep_v1_game_proto_goTypes = []any{
 	(QuestionKind)(0),  // 0: twinstep.v1.QuestionKind
 	(VerdictKind)(0),   // 1: twinstep.v1.VerdictKind
-	(*Commitment)(nil), // 2: twinstep.v1.Commitment
-	(*Question)(nil),   // 3: twinstep.v1.Question
-	(*Rerun)(nil),      // 4: twinstep.v1.Rerun
-	(*Ask)(nil),        // 5: twinstep.v1.Ask
-	(*Answer)(nil),     // 6: twinstep.v1.Answer
-	(*Statement)(nil),  // 7: twinstep.v1.Statement
-	(*Leaf)(nil),       // 8: twinstep.v1.Leaf
-	(*Finding)(nil),    // 9: twinstep.v1.Finding
-	(*Steps)(nil),      // 10: twinstep.v1.Steps
-	(*Ruling)(nil),     // 11: twinstep.v1.Ruling
-	(*Evidence)(nil),   // 12: twinstep.v1.Evidence
-	(*Content)(nil),    // 13: twinstep.v1.Content
-	(*Files)(nil),      // 14: twinstep.v1.Files
-	(*Opened)(nil),     // 15: twinstep.v1.Opened
-	(*Task)(nil),       // 16: twinstep.v1.Task
+	(Carries)(0),       // 2: twinstep.v1.Carries
+	(*Commitment)(nil), // 3: twinstep.v1.Commitment
+	(*Question)(nil),   // 4: twinstep.v1.Question
+	(*Rerun)(nil),      // 5: twinstep.v1.Rerun
+	(*Ask)(nil),        // 6: twinstep.v1.Ask
+	(*Answer)(nil),     // 7: twinstep.v1.Answer
+	(*Statement)(nil),  // 8: twinstep.v1.Statement
+	(*Leaf)(nil),       // 9: twinstep.v1.Leaf
+	(*Finding)(nil),    // 10: twinstep.v1.Finding
+	(*Steps)(nil),      // 11: twinstep.v1.Steps
+	(*Ruling)(nil),     // 12: twinstep.v1.Ruling
+	(*Evidence)(nil),   // 13: twinstep.v1.Evidence
+	(*Content)(nil),    // 14: twinstep.v1.Content
+	(*Files)(nil),      // 15: twinstep.v1.Files
+	(*Opened)(nil),     // 16: twinstep.v1.Opened
+	(*Task)(nil),       // 17: twinstep.v1.Task
 }
 var file_twinstep_v1_game_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.Question.kind:type_name -> twinstep.v1.QuestionKind
-	4,  // 1: twinstep.v1.Question.reruns:type_name -> twinstep.v1.Rerun
-	3,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
-	13, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
-	13, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
-	13, // 5: twinstep.v1.Answer.output:type_name -> twinstep.v1.Content
-	14, // 6: twinstep.v1.Answer.files:type_name -> twinstep.v1.Files
-	8,  // 7: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
-	11, // 8: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
-	10, // 9: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
-	13, // 10: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
-	14, // 11: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
-	15, // 12: twinstep.v1.Finding.opened:type_name -> twinstep.v1.Opened
-	13, // 13: twinstep.v1.Finding.kept:type_name -> twinstep.v1.Content
+	5,  // 1: twinstep.v1.Question.reruns:type_name -> twinstep.v1.Rerun
+	4,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
+	14, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
+	14, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
+	14, // 5: twinstep.v1.Answer.output:type_name -> twinstep.v1.Content
+	15, // 6: twinstep.v1.Answer.files:type_name -> twinstep.v1.Files
+	9,  // 7: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
+	12, // 8: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
+	11, // 9: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
+	14, // 10: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
+	15, // 11: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
+	16, // 12: twinstep.v1.Finding.opened:type_name -> twinstep.v1.Opened
+	14, // 13: twinstep.v1.Finding.kept:type_name -> twinstep.v1.Content
 	1,  // 14: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	12, // 15: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	16, // 16: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	5,  // 17: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	6,  // 18: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	13, // 19: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
-	2,  // 20: twinstep.v1.Evidence.commitment:type_name -> twinstep.v1.Commitment
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 15: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	17, // 16: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	6,  // 17: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	7,  // 18: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	14, // 19: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
+	3,  // 20: twinstep.v1.Evidence.commitment:type_name -> twinstep.v1.Commitment
+	2,  // 21: twinstep.v1.Evidence.carries:type_name -> twinstep.v1.Carries
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }
@@ -1385,7 +1454,7 @@ func file_twinstep_v1_game_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_game_proto_rawDesc), len(file_twinstep_v1_game_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

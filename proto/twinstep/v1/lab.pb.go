@@ -1586,6 +1586,10 @@ type GetEvidenceResponse struct {
 	// a self-contained file.
 	Evidence      *Evidence `protobuf:"bytes,1,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	CaCertificate []byte    `protobuf:"bytes,2,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	// The same evidence with the job's inputs in place of the state. It is absent unless a run from the start leads to that state.
+	WithoutState *Evidence `protobuf:"bytes,3,opt,name=without_state,json=withoutState,proto3" json:"without_state,omitempty"`
+	// Why it is absent.
+	NeedsState    string `protobuf:"bytes,4,opt,name=needs_state,json=needsState,proto3" json:"needs_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1636,20 @@ func (x *GetEvidenceResponse) GetCaCertificate() []byte {
 		return x.CaCertificate
 	}
 	return nil
+}
+
+func (x *GetEvidenceResponse) GetWithoutState() *Evidence {
+	if x != nil {
+		return x.WithoutState
+	}
+	return nil
+}
+
+func (x *GetEvidenceResponse) GetNeedsState() string {
+	if x != nil {
+		return x.NeedsState
+	}
+	return ""
 }
 
 type GetReceiptRequest struct {
@@ -2797,10 +2815,13 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12.\n" +
 	"\aprinted\x18\x02 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted\".\n" +
 	"\x12GetEvidenceRequest\x12\x18\n" +
-	"\averdict\x18\x01 \x01(\x04R\averdict\"o\n" +
+	"\averdict\x18\x01 \x01(\x04R\averdict\"\xcc\x01\n" +
 	"\x13GetEvidenceResponse\x121\n" +
 	"\bevidence\x18\x01 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12%\n" +
-	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\"O\n" +
+	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12:\n" +
+	"\rwithout_state\x18\x03 \x01(\v2\x15.twinstep.v1.EvidenceR\fwithoutState\x12\x1f\n" +
+	"\vneeds_state\x18\x04 \x01(\tR\n" +
+	"needsState\"O\n" +
 	"\x11GetReceiptRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2993,58 +3014,59 @@ var file_twinstep_v1_lab_proto_depIdxs = []int32{
 	16, // 19: twinstep.v1.GetJobResponse.use:type_name -> twinstep.v1.JobResult
 	52, // 20: twinstep.v1.GetPrintedResponse.printed:type_name -> twinstep.v1.Printed
 	53, // 21: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	54, // 22: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	45, // 23: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	55, // 24: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	55, // 25: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	56, // 26: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	57, // 27: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
-	58, // 28: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
-	0,  // 29: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 30: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 31: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
-	8,  // 32: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
-	10, // 33: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	12, // 34: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	14, // 35: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	17, // 36: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	19, // 37: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	21, // 38: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
-	23, // 39: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	25, // 40: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
-	27, // 41: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
-	29, // 42: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	31, // 43: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	33, // 44: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	35, // 45: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	39, // 46: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
-	41, // 47: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
-	37, // 48: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 49: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 50: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 51: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
-	9,  // 52: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
-	11, // 53: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	13, // 54: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	15, // 55: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	18, // 56: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	20, // 57: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	22, // 58: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
-	24, // 59: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	26, // 60: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
-	28, // 61: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
-	30, // 62: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	32, // 63: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	34, // 64: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	36, // 65: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	40, // 66: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
-	42, // 67: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
-	38, // 68: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	49, // [49:69] is the sub-list for method output_type
-	29, // [29:49] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	53, // 22: twinstep.v1.GetEvidenceResponse.without_state:type_name -> twinstep.v1.Evidence
+	54, // 23: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	45, // 24: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	55, // 25: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	55, // 26: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	56, // 27: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	57, // 28: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	58, // 29: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	0,  // 30: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 31: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 32: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
+	8,  // 33: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
+	10, // 34: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	12, // 35: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	14, // 36: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	17, // 37: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	19, // 38: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	21, // 39: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
+	23, // 40: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	25, // 41: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
+	27, // 42: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
+	29, // 43: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	31, // 44: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	33, // 45: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	35, // 46: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	39, // 47: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	41, // 48: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	37, // 49: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 50: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 51: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 52: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
+	9,  // 53: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
+	11, // 54: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	13, // 55: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	15, // 56: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	18, // 57: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	20, // 58: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	22, // 59: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
+	24, // 60: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	26, // 61: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
+	28, // 62: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
+	30, // 63: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	32, // 64: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	34, // 65: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	36, // 66: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	40, // 67: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	42, // 68: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	38, // 69: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	50, // [50:70] is the sub-list for method output_type
+	30, // [30:50] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
