@@ -250,7 +250,7 @@ def p3_only_the_guilty_are_blamed(h):
 @rule
 def p3_the_named_step_is_exact(h):
     for verdict in h.faults:
-        if verdict["kind"] == "wrong-step":
+        if verdict["kind"] in ("wrong-step", "retake"):
             steps = h.confessed.get((verdict["worker"], verdict["attempt"]), ())
             yield verdict["step"] in steps, f"{verdict}, but the worker confessed to step {steps}"
 

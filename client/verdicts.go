@@ -20,11 +20,12 @@ func (c *Client) Verdicts(ctx context.Context, batch string, kinds ...pb.Verdict
 }
 
 // VerdictKinds returns the kinds that a word stands for, or nil. It knows "wrong-step",
-// "bad-proof", "drift", and "fault" for the first two.
+// "retake", "bad-proof", "drift", and "fault" for the first three.
 func VerdictKinds(word string) []pb.VerdictKind {
 	return map[string][]pb.VerdictKind{
-		"fault":      {pb.VerdictKind_VERDICT_KIND_WRONG_STEP, pb.VerdictKind_VERDICT_KIND_BAD_PROOF},
+		"fault":      {pb.VerdictKind_VERDICT_KIND_WRONG_STEP, pb.VerdictKind_VERDICT_KIND_RETAKE, pb.VerdictKind_VERDICT_KIND_BAD_PROOF},
 		"wrong-step": {pb.VerdictKind_VERDICT_KIND_WRONG_STEP},
+		"retake":     {pb.VerdictKind_VERDICT_KIND_RETAKE},
 		"bad-proof":  {pb.VerdictKind_VERDICT_KIND_BAD_PROOF},
 		"drift":      {pb.VerdictKind_VERDICT_KIND_DRIFT},
 	}[word]

@@ -115,7 +115,7 @@ func (p *realProgram) catch(misdeed string) {
 		p.t.Fatalf("%v\n%s\n%s", err, p.twinstep("job", "night", "run"), worker.Log(logBytes))
 	}
 	done, err := worker.Misdeeds()
-	if p.must(err); len(done) != 1 || verdict.Kind != "wrong-step" || verdict.Step != done[0].Step {
+	if p.must(err); len(done) != 1 || verdict.Kind != map[string]string{"lie": "wrong-step", "flip": "retake"}[misdeed] || verdict.Step != done[0].Step {
 		p.t.Fatalf("the worker did %+v, and the verdict is %+v", done, verdict)
 	}
 	worker.Kill()

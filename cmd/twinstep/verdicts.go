@@ -38,21 +38,22 @@ func verdictsCommand(a *cli.App) *cobra.Command {
 		Long: `Lists the referee's verdicts. A verdict's line never changes. Its kind is one of:
 
   wrong-step  the worker's state at this step does not follow from its state before
+  retake      the worker took this step again, and signed another result than it had committed to
   bad-proof   the worker signed an answer that does not fit its own root
   drift       an honest numerical difference, which blames nobody
 
-The first two are faults. With a join token, it lists those on that owner's workers.`,
+The first three are faults. With a join token, it lists those on that owner's workers.`,
 		Example: `  twinstep verdicts mon
   twinstep verdicts --kind fault --json | jq -r .owner | sort | uniq -c`,
 		Args: cli.Arguments("[BATCH]"),
 	}
-	command.Flags().StringSliceVar(&words, "kind", nil, "list only this `KIND`: fault, wrong-step, bad-proof or drift")
+	command.Flags().StringSliceVar(&words, "kind", nil, "list only this `KIND`: fault, wrong-step, retake, bad-proof or drift")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		var kinds []pb.VerdictKind
 		for _, word := range words {
 			meant := client.VerdictKinds(word)
 			if meant == nil {
-				return cli.BadInput(fmt.Errorf("--kind is fault, wrong-step, bad-proof or drift, not %q", word))
+				return cli.BadInput(fmt.Errorf("--kind is fault, wrong-step, retake, bad-proof or drift, not %q", word))
 			}
 			kinds = append(kinds, meant...)
 		}

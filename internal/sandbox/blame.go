@@ -25,7 +25,7 @@ func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 		return nil, nil, err
 	}
 	f, output, err := ours.Examine(ctx, c)
-	if err != nil || !wrongStep(f) {
+	if err != nil || !wrongStep(f) && !isRetake(f) {
 		return f, output, err
 	}
 	theirs, err := g.buildFor(c.Job.Task)
@@ -33,12 +33,12 @@ func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 		return nil, nil, err
 	}
 	own := f
-	if theirs != ours {
+	if theirs != ours && !isRetake(f) {
 		if own, _, err = theirs.Examine(ctx, c); err != nil || own.Unavailable {
 			return own, nil, err
 		}
 	}
-	if !wrongStep(own) {
+	if !wrongStep(own) && !isRetake(f) {
 		excuse(f)
 		return f, nil, nil
 	}
@@ -90,10 +90,13 @@ func (g *guest) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile
 	if err != nil || ask.Question.GetKind() != pb.QuestionKind_QUESTION_KIND_STEP {
 		return answer, states, err
 	}
+	if program.KindOf(job.Task.Spec) == program.Executable && (answer.Unavailable || trace.IsSelfChecked(answer)) {
+		return answer, states, nil
+	}
 	// The answer opens at most one state: the one before the step.
 	before := func(*pb.Content) ([]byte, error) { return states[0], nil }
 	f, _, err := b.Examine(ctx, referee.Case{Job: job, Ask: ask, Answer: answer, Load: before})
-	if err == nil && wrongStep(f) {
+	if err == nil && (wrongStep(f) || isRetake(f)) {
 		err = b.seekHiddenState(ctx, job, ask.Question.FirstState, states)
 	}
 	// A step that could not be judged here, perhaps for lack of time, may yet be found wrong by the referee.
@@ -117,6 +120,10 @@ func excuse(f *pb.Finding) {
 
 func wrongStep(f *pb.Finding) bool {
 	return f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
+}
+
+func isRetake(f *pb.Finding) bool {
+	return f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE
 }
 
 // seekHiddenState returns a [*Flaw] if a run that is restored from a state goes

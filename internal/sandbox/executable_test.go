@@ -51,7 +51,7 @@ func convictOnEveryStep(t *testing.T, code []byte, limits bundle.Limits, argumen
 		"lie:step=1":                  {Kind: fault, Step: 1},
 		"lie:step=3":                  {Kind: fault, Step: 3},
 		fmt.Sprint("lie:step=", last): {Kind: fault, Step: last},
-		"flip:step=6":                 {Kind: fault, Step: 6},
+		"flip:step=6":                 {Kind: pb.VerdictKind_VERDICT_KIND_RETAKE, Step: 6},
 		"lazy:step=8":                 {Kind: fault, Step: 8},
 	} {
 		onHonest, onCheat := dispute(judge, honest, l.run(l.machine(misdeed), job))
@@ -76,7 +76,7 @@ func TestAnInstructionThatASubmitterHasHiddenConvictsNobody(t *testing.T) {
 	var failures []string
 	for s := range must(judge.Walk(t.Context(), Walk{Job: job})).Step {
 		f := honest.finding(honest.by, stepQuestion(s+1))
-		if failures = append(failures, f.Failure); wrongStep(f) {
+		if failures = append(failures, f.Failure); f.Ruling != nil {
 			t.Errorf("an honest worker is convicted at step %d", s+1)
 		}
 	}
@@ -98,12 +98,35 @@ func TestADrawThatChangesNoFingerprintConvictsNobody(t *testing.T) {
 		honest, refused := l.run(must(judge.buildFor(job.Task)), job), false
 		for try := 0; try < 64 && !refused; try++ {
 			f := honest.finding(honest.by, stepQuestion(shownAt))
-			if refused = strings.Contains(f.Excuse, "it ran rdrand"); wrongStep(f) {
+			if refused = strings.Contains(f.Excuse, "it ran rdrand"); f.Ruling != nil {
 				t.Fatalf("an honest worker is convicted at step %d", shownAt)
 			}
 		}
 		if !refused {
 			t.Errorf("step %d: the worker never met the other draw", shownAt)
+		}
+	}
+}
+
+// The draw is in the very step, so the worker gets another mark every time.
+func TestAWorkerRetakesNoStepThatDrawsARandomNumber(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	code := staticBuild(jailtest.Compile(t, "jail/whole/testdata/draws.c", "-static"))
+	l := labOf(t, &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: 16 << 20, StepMs: 600_000, DiskBytes: 1 << 20}, Builds: map[string][]byte{bundle.Native: code}})
+	judge := l.machine().(*guest)
+	for _, s := range []uint64{1, 5, 8} { // first in the run, within a stretch, and first in one
+		spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: 100, Args: []string{fmt.Sprint(s), "at once"}, Input: content.Of(nil)}
+		job := must(NewJob(t.Context(), judge, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
+		job.Task.Attempt = 1
+		honest, met := l.run(must(judge.buildFor(job.Task)), job), false
+		for try := 0; try < 64 && !met; try++ {
+			f := honest.finding(honest.by, stepQuestion(s))
+			if met = strings.Contains(f.Failure, "it ran rdrand"); f.Ruling != nil {
+				t.Fatalf("an honest worker is convicted at step %d", s)
+			}
+		}
+		if !met {
+			t.Errorf("step %d: the referee never met the draw", s)
 		}
 	}
 }

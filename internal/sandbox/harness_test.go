@@ -166,7 +166,11 @@ func (a *attempt) finding(judge Runner, q *pb.Question) *pb.Finding {
 func dispute(judge Runner, left, right *attempt) (onLeft, onRight *pb.Ruling) {
 	spec := left.job.Task.Spec
 	for q := referee.Opening(spec, nil, nil); q != nil; {
-		q, onLeft, onRight = referee.Compare(spec, q, left.finding(judge, q), right.finding(judge, q))
+		l, r := left.finding(judge, q), right.finding(judge, q)
+		if referee.StandsAlone(r.Ruling) {
+			return l.Ruling, r.Ruling
+		}
+		q, onLeft, onRight = referee.Compare(spec, q, l, r)
 	}
 	return onLeft, onRight
 }

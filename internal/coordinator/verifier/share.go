@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -21,7 +22,7 @@ func (b *Verifier) share(ctx context.Context, answer nodeside.Answer, f *pb.Find
 			whole.Close()
 		}
 		return errKeptBlobFailed
-	case f.Unavailable, f.Ruling.GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF, answer.Output != nil:
+	case f.Unavailable, referee.StandsAlone(f.Ruling), answer.Output != nil:
 		return nil
 	}
 	var owes bool

@@ -64,7 +64,7 @@ func (t Turn) Answer(a *Attempt, f *pb.Finding) {
 	}
 	job.Unsure = cmp.Or(job.Unsure, f.GetUnsure())
 	switch {
-	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:
+	case referee.StandsAlone(f.GetRuling()):
 		t.badProof(a, f.Ruling)
 	case a.Purpose == DeliveringEarly && f.GetFailedCheck() == nil:
 		t.answeredEarly(a, f)

@@ -72,6 +72,8 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 		return &pb.Finding{Ruling: ruling}, nil, nil
 	case err != nil:
 		return &pb.Finding{Unavailable: true}, nil, nil
+	case h.disclosed.Retaken != nil:
+		return &pb.Finding{Ruling: h.retake()}, nil, nil
 	}
 	if program.KindOf(c.Job.Task.Spec) == program.Executable && RunsProgram(c.Ask.Question) {
 		f, err = h.hearWithChunks(ctx)
@@ -109,6 +111,13 @@ func By(p program.Program) Examiner {
 // Reexamine returns the fault that a signed answer shows, or an error if it shows none.
 // The disk has the blobs that e names, the program among them.
 func (examine Examiner) Reexamine(ctx context.Context, e *pb.Evidence, disk pack.Disk) (*pb.Ruling, error) {
+	if e.Commitment == nil && trace.IsRetake(e.Task.GetSpec(), e.Ask, e.Answer) {
+		f, _, err := Examine(ctx, nil, Case{Job: trace.Job{Task: e.Task}, Ask: e.Ask, Answer: e.Answer, Certificate: e.WorkerCertificate})
+		if err == nil && f.Ruling == nil {
+			err = errors.New("the answer shows no fault")
+		}
+		return f.GetRuling(), err
+	}
 	load := func(c *pb.Content) ([]byte, error) { return pack.ReadAll(disk, c) }
 	input, err := content.Bytes(e.Task.GetSpec().GetInput(), load)
 	if err != nil {

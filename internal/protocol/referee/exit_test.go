@@ -27,7 +27,7 @@ func TestALieAboutTheEndIsNamedAtItsStepInTwoRoundsWhateverTheBound(t *testing.T
 		}
 		for plan, step := range lies {
 			d := playWith(t, book, truth, commit(bookCheat(plan), job))
-			if d.String() != fmt.Sprint("none, wrong-step at ", step) || d.rounds != 2 {
+			if d.String() != cheatingAt(plan, step) || d.rounds != 2 {
 				t.Fatalf("%s, with a bound of %d:\n%s", plan, bound, &d.transcript)
 			}
 			fileWithChunks(t, d.last[1], d.rulings[1])

@@ -91,7 +91,7 @@ func TestEveryCheatIsNamedAtItsStepInAJobWithFiles(t *testing.T) {
 	truth := commit(trace.Honest(book), job)
 	for _, kind := range []string{"lie", "flip", "lazy", "fail", "badproof"} {
 		for _, s := range []int{0, 1, 2, 10, 66, 150, bookSteps - 1, bookSteps} {
-			want := fmt.Sprint("none, wrong-step at ", s)
+			want := cheatingAt(kind, s)
 			switch {
 			case kind == "badproof":
 				want = "none, bad-proof"

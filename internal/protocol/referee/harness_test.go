@@ -25,6 +25,7 @@ import (
 const (
 	wrongStep = pb.VerdictKind_VERDICT_KIND_WRONG_STEP
 	badProof  = pb.VerdictKind_VERDICT_KIND_BAD_PROOF
+	retake    = pb.VerdictKind_VERDICT_KIND_RETAKE
 	drift     = pb.VerdictKind_VERDICT_KIND_DRIFT
 )
 
@@ -99,13 +100,25 @@ func (m *tamperedInstance) Step() error {
 }
 
 // suffering returns an honest prover whose machine is upset once, after that
-// step. Replays use StepWith, so it cannot reproduce the upset.
+// step. Replays use StepWith or are checks, so it cannot reproduce the upset.
 func suffering(p program.Program, step uint64, upset func(m program.Instance)) trace.Prover {
-	return trace.Honest(tampered{p, func(s uint64, m program.Instance) {
+	return trace.Honest(soundInChecks{p, tampered{p, func(s uint64, m program.Instance) {
 		if s == step {
 			upset(m)
 		}
-	}})
+	}}})
+}
+
+type soundInChecks struct {
+	program.Program
+	otherwise program.Program
+}
+
+func (p soundInChecks) Start(job program.Job) (program.Instance, error) {
+	if job.Checking {
+		return p.Program.Start(job)
+	}
+	return p.otherwise.Start(job)
 }
 
 // A side is one committed attempt.
@@ -185,7 +198,7 @@ func playWith(t testing.TB, p program.Program, left, right *side) *dispute {
 		findings := [2]*pb.Finding{examineWith(p, d.last[0]), examineWith(p, d.last[1])}
 		over := false
 		for i, f := range findings {
-			if f.Ruling.GetKind() == badProof {
+			if StandsAlone(f.Ruling) {
 				d.rulings[i] = f.Ruling
 			}
 			over = over || f.Unavailable || d.rulings[i] != nil
@@ -222,12 +235,28 @@ func describe(f *pb.Finding) string {
 
 func verdict(r *pb.Ruling) string {
 	switch r.GetKind() {
-	case wrongStep, drift:
+	case wrongStep, retake, drift:
 		return fmt.Sprintf("%s at %d", short(r.Kind), r.Step)
 	case badProof:
 		return short(r.Kind)
 	}
 	return "none"
+}
+
+// upsetAt returns the verdicts on an honest run and on one whose machine was upset in step s. Only in an executable does that machine retake the step.
+func upsetAt(job trace.Job, s any) string {
+	if program.KindOf(job.Task.Spec) == program.Executable {
+		return fmt.Sprint("none, retake at ", s)
+	}
+	return fmt.Sprint("none, wrong-step at ", s)
+}
+
+// cheatingAt is the same for a plan of an executable's cheat. Two kinds go wrong only in their run, and then answer as an honest machine does.
+func cheatingAt(plan string, s any) string {
+	if strings.HasPrefix(plan, "flip") || strings.HasPrefix(plan, "early") {
+		return fmt.Sprint("none, retake at ", s)
+	}
+	return fmt.Sprint("none, wrong-step at ", s)
 }
 
 func (d *dispute) String() string { return verdict(d.rulings[0]) + ", " + verdict(d.rulings[1]) }

@@ -3,7 +3,6 @@ package referee
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -111,7 +110,7 @@ func TestALiarsHintsDoNotChangeItsCheckersRoot(t *testing.T) {
 		if !bytes.Equal(check.root, truth.root) || !trace.Prefix(truth.outline()).Extends(hinted.Keeper.(*hinter).prefix) {
 			t.Fatalf("a lie in step %d has misled the checker", s)
 		}
-		if d := playWith(t, book, check, liar); d.String() != fmt.Sprint("none, wrong-step at ", s) {
+		if d := playWith(t, book, check, liar); d.String() != upsetAt(job, s) {
 			t.Errorf("against a lie in step %d: %s", s, d)
 		}
 	}
@@ -122,7 +121,7 @@ func TestACheckerAnswersForTheStepsOfItsPieces(t *testing.T) {
 	first, given := giveHints(trace.Honest(book), job)
 	faulty := suffering(book, 5, func(m program.Instance) { m.Memory()[40] ^= 1 })
 	check := commit(trace.Honest(book), withPieces(t, faulty, job, given, 0b10, trace.NoState))
-	if d := playWith(t, book, first, check); d.String() != fmt.Sprint("none, wrong-step at ", given[1].Step+5) {
+	if d := playWith(t, book, first, check); d.String() != upsetAt(job, given[1].Step+5) {
 		t.Errorf("the verdicts are %s", d)
 	}
 }

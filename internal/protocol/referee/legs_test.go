@@ -55,7 +55,7 @@ func TestEveryCheatIsNamedAtItsStepOfTheWholeRun(t *testing.T) {
 	for _, kind := range []string{"lie", "flip", "fail", "early"} {
 		for _, s := range []uint64{1, 2, 9, steps - 1, steps} {
 			d := playWith(t, book, truth, commit(bookCheat(fmt.Sprintf("%s:step=%d", kind, after+s)), job))
-			if d.String() != fmt.Sprint("none, wrong-step at ", s) {
+			if d.String() != cheatingAt(kind, s) {
 				t.Fatalf("%s in step %d of the leg:\n%s", kind, s, &d.transcript)
 			}
 			d.rulings[1].Step += after

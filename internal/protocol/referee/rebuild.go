@@ -19,12 +19,18 @@ import (
 // See journal/small-evidence.md.
 func (c *Case) rebuild(ctx context.Context, p program.Program) (err error) {
 	q := c.Ask.GetQuestion()
-	if kind := q.GetKind(); kind != step && kind != section || len(c.Answer.GetStates()) > 1 {
+	var signed *pb.Content
+	switch kind, leg := q.GetKind(), c.Job.Task.GetSpec().GetLeg(); {
+	case kind != step && kind != section || len(c.Answer.GetStates()) > 1:
 		return errors.New("it is not about one step")
-	} else if len(c.Answer.GetStates()) == 0 || q.FirstState == 0 {
+	case q.FirstState > 0 && len(c.Answer.GetStates()) == 1:
+		signed = c.Answer.States[0]
+	case q.FirstState == 0 && len(leg.GetState()) > 0: // the start of a later leg, which is in the signed task
+		signed = content.Of(leg.State)
+	default:
 		return nil
 	}
-	job, last := c.Job, trace.InWholeRun(c.Job.Task.GetSpec(), q.FirstState-1)
+	job, last := c.Job, trace.InWholeRun(c.Job.Task.GetSpec(), max(q.FirstState, 1)-1)
 	job.Task = proto.CloneOf(job.Task)
 	if job.Task.Spec = trace.WholeRun(job.Task.Spec); last > job.Task.GetSpec().GetSteps() {
 		return trace.ErrBadQuestion
@@ -49,7 +55,7 @@ func (c *Case) rebuild(ctx context.Context, p program.Program) (err error) {
 	state, err := m.Save(true)
 	if err != nil {
 		return err
-	} else if !content.Names(c.Answer.States[0], state) {
+	} else if !content.Names(signed, state) {
 		return fmt.Errorf("a run from the start comes to another state after step %d than the worker signed", last)
 	}
 	state = bytes.Clone(state) // it must outlast the instance

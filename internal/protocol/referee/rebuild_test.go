@@ -102,3 +102,34 @@ func TestOnlyALargeStateGivesWayToSmallerInputs(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentLiarInALegHasEvidenceWithoutItsState(t *testing.T) {
+	for _, c := range [][2]int{{1, 2}, {3, 142}, {3, 200}} {
+		job := bookLeg(bookJob(nil), 70, c[0])
+		truth, liar := commit(trace.Honest(book), job), commit(bookCheat(fmt.Sprint("lie:step=", c[1])), job)
+		signed := must(trace.ReadCommitment(job.Task, &liar.traceFile, liar.root))
+		trace.SignCommitment(testKey, job.Task, signed)
+		g, _ := trace.LayoutOf(job.Task.Spec)
+		s := uint64(c[1]) - job.Task.Spec.Leg.After
+		for _, states := range g.Sections() {
+			if states.First > s || states.Last < s {
+				continue
+			}
+			witness := truth.answer(Section(states))
+			accused := &pb.Task{Attempt: job.Task.Attempt, Spec: job.Task.Spec}
+			witness.Job.Task = &pb.Task{Attempt: 99, Spec: job.Task.Spec}
+			witness.Accused = &pb.Evidence{Task: accused, Commitment: signed, WorkerCertificate: witness.Certificate}
+			e := examineWith(book, witness).Ruling.GetEvidence()
+			for _, carries := range []pb.Carries{0, pb.Carries_CARRIES_INPUTS} {
+				if e.Carries = carries; carries != 0 {
+					e.Chunks = nil
+				}
+				var file bytes.Buffer
+				must(0, evidence.Write(&file, e, testCA().Certificate(), witness.Job.Disk))
+				if _, err := evidence.Verify(t.Context(), &file, By(book)); err != nil {
+					t.Errorf("leg %d, step %d, section %v, %v: %v", c[0], c[1], states, carries, err)
+				}
+			}
+		}
+	}
+}

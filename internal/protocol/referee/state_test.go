@@ -3,7 +3,6 @@ package referee
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"testing"
 
@@ -145,10 +144,10 @@ func TestAnHeirDefendsItsOwnStepsAndDelivers(t *testing.T) {
 		inherited := inheriting(job, lost.prefixes[7], lost.snapshots[from])
 		heir := commit(trace.Honest(p), inherited)
 		for _, s := range []uint64{from + 1, from + 2, 250} {
-			if d := playWith(t, p, heir, commit(suffering(p, s, flip), job)); d.String() != fmt.Sprint("none, wrong-step at ", s) {
+			if d := playWith(t, p, heir, commit(suffering(p, s, flip), job)); d.String() != upsetAt(job, s) {
 				t.Errorf("against a flip in step %d: %s", s, d)
 			}
-			if d := playWith(t, p, whole, commit(suffering(p, s-from, flip), inherited)); d.String() != fmt.Sprint("none, wrong-step at ", s) {
+			if d := playWith(t, p, whole, commit(suffering(p, s-from, flip), inherited)); d.String() != upsetAt(job, s) {
 				t.Errorf("with a flip of its own in step %d: %s", s, d)
 			}
 		}
@@ -204,7 +203,7 @@ func TestARunGoesOnFromItsOwnSnapshotOfAnyState(t *testing.T) {
 			}
 			job.Keeper, job.Own = nil, nil
 			s := &side{trace.Honest(p), job, file, whole.root}
-			if d := playWith(t, p, s, liar); d.String() != "none, wrong-step at 200" || examineWith(p, s.answer(Delivery(spec, 300, true, 7))).Output == nil {
+			if d := playWith(t, p, s, liar); d.String() != upsetAt(job, 200) || examineWith(p, s.answer(Delivery(spec, 300, true, 7))).Output == nil {
 				t.Errorf("it cannot defend or deliver its root: %s", d)
 			}
 		}

@@ -119,3 +119,21 @@ func (c claim) fits(fingerprint uint64, digest trace.Hash) bool {
 	return bytes.Equal(c.fingerprint, c.layout.AppendFingerprint(nil, fingerprint)) &&
 		(c.digest == nil || trace.Hash(c.digest) == digest)
 }
+
+// retake rules on a worker that has signed two results for one step (trace/retake.go). Like a bad proof, that needs no other side and
+// no run, and says nothing of which root is true. So a liar gains nothing by it that a bad proof would not give.
+func (h *hearing) retake() *pb.Ruling {
+	s := h.Ask.Question.FirstState
+	committed, _ := h.disclosed.Marks.Of(s)
+	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_RETAKE, Step: s, Claimed: committed, Correct: h.disclosed.Retaken, Evidence: h.evidence()}
+	if s > 0 {
+		before := h.disclosed.Digests[s-1]
+		ruling.Before = before[:]
+	}
+	return ruling
+}
+
+// StandsAlone reports whether a ruling rests on one answer's contradiction of its own root, and so waits for no other side.
+func StandsAlone(r *pb.Ruling) bool {
+	return r.GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF || r.GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE
+}

@@ -33,6 +33,8 @@ type Disclosure struct {
 	// The digests of states, as far as the answer gives them. The last of each
 	// stretch is under the root. The others are only the worker's signed word.
 	Digests map[uint64]Hash
+	// Retaken is the fingerprint of the question's step, if the worker admits that it now gets another than its mark (retake.go).
+	Retaken []byte
 
 	tree     Span
 	subtrees map[Span]Hash // the hashes that the answer gave, and those of its leaves
@@ -63,6 +65,7 @@ func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer, states [][]byte) (*Dis
 	case !c.statesFit(answer.GetStates(), states):
 		flaw = "what it hands over is not the state that was asked for"
 	default:
+		c.Retaken = c.retaken()
 		return &c.Disclosure, nil
 	}
 	return nil, fmt.Errorf("%w: %s", ErrBadProof, flaw)

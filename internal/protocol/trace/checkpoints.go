@@ -199,9 +199,9 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 	share := float64(taken.Len()) / float64(taken.First+1)
 	runs := min(1+share, 2)
 	if s := q.FirstState; q.Kind == pb.QuestionKind_QUESTION_KIND_STEP && s > 0 {
-		// Before it convicts itself, a worker checks the stretch's earlier steps. See [replay.checkLeadUp].
+		// Before it convicts itself, a worker checks the stretch as far as that step. See [replay.checkOwnStep].
 		const checkingTakes = 8
-		runs += checkingTakes * float64(s-max(taken.First, 1)) / float64(s)
+		runs += checkingTakes * float64(s+1-max(taken.First, 1)) / float64(s)
 	}
 	return time.Duration(float64(run) * runs)
 }

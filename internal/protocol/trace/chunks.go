@@ -90,7 +90,7 @@ func (job Job) ForProgram() program.Job {
 }
 
 // addPacks gives an answer the packs that go with the states that it opens.
-func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape, r *reader, states [][]byte, answer *pb.Answer) (err error) {
+func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape, r *reader, states [][]byte, answer *pb.Answer, check func(*Machine) error) (err error) {
 	last := q.LastState
 	if len(q.Reruns) > 0 {
 		last = q.Reruns[0].LastState
@@ -102,15 +102,15 @@ func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape
 		states = states[:len(states)-1]
 	}
 	if len(states) > 0 {
-		answer.Chunks, err = h.gather(ctx, job, states[0], Span{sh.opened[0] + 1, last})
+		answer.Chunks, err = h.gather(ctx, job, states[0], Span{sh.opened[0] + 1, last}, check)
 	}
 	return err
 }
 
 // gather returns a pack of the chunks that the referee will need to take some steps from
 // the state before them. The only way to learn which those are is to take the same steps.
-// It leaves out the chunks of the input files, which the referee has.
-func (h honest) gather(ctx context.Context, job Job, state []byte, steps Span) (*pb.Content, error) {
+// It leaves out the chunks of the input files, which the referee has. check, unless it is nil, is shown where the steps have led.
+func (h honest) gather(ctx context.Context, job Job, state []byte, steps Span, check func(*Machine) error) (*pb.Content, error) {
 	needed := pack.NewWriter(job.Disk)
 	job, err := job.WithChunks(job.Scratch(), pack.Recorder{From: job.Chunks, Into: needed})
 	if err != nil {
@@ -122,8 +122,11 @@ func (h honest) gather(ctx context.Context, job Job, state []byte, steps Span) (
 	}
 	defer m.Close()
 	err = m.Restore(steps.First-1, state)
-	for s := steps.First; s <= steps.Last && err == nil && m.end == nil; s++ {
+	for s := steps.First; s <= steps.Last && err == nil && (m.end == nil || s == steps.First); s++ {
 		err = errors.Join(m.Step(), ctx.Err())
+	}
+	if err == nil && check != nil {
+		err = check(m)
 	}
 	if err != nil {
 		return nil, err

@@ -20,6 +20,10 @@ type replay struct {
 	// As they stand in the answer, and so as they will be checked against the root.
 	leaves map[uint64]Leaf
 	marks  Marks
+
+	// unrepeated says that the step in question did not come out as committed. retaken is as in a [pb.Statement].
+	unrepeated bool
+	retaken    []byte
 }
 
 // rebuild returns the states and the digests that an answer must give.
@@ -125,6 +129,22 @@ func (p *replay) isAtEndOf(stretch uint64) bool {
 	return err == nil && digest == p.leaves[stretch].Last
 }
 
+func (p *replay) fitsMark(m *Machine) bool {
+	fingerprint, _ := p.marks.Of(m.at)
+	return bytes.Equal(fingerprint, p.AppendFingerprint(nil, m.Fingerprint()))
+}
+
+// isAt is for a step that has come out as committed in the middle of a run, and has now been taken as the referee will take it,
+// on a fresh instance. If that gives another state, the program or the jail is to blame, and the worker must not sign.
+func (p *replay) isAt(m *Machine, claimed Hash) error {
+	same := p.fitsMark(m)
+	digest, err := m.Digest()
+	if err == nil && (!same || digest != claimed) {
+		return errCannotReproduce
+	}
+	return err
+}
+
 // testify returns states and digests from inside the question's stretch. The root does not cover their digests, so
 // the worker must make sure that they belong to its trace before it signs them. It replays the whole stretch, from
 // the digest at one end to the digest at the other.
@@ -136,39 +156,39 @@ func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, dige
 	if stretch > 0 && !p.isAtEndOf(stretch-1) {
 		return nil, nil, errCannotReproduce
 	}
-	// An executable's step that does not come out as committed is owned up to only after checkLeadUp.
-	hasLeadUp := sh.chunked && sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && sh.about.First > max(p.marks.states.First, 1)
-	var start []byte
-	if hasLeadUp && stretch > 0 {
+	isChecked := sh.chunked && sh.kind == pb.QuestionKind_QUESTION_KIND_STEP // see [replay.checkOwnStep]
+	var start, before []byte
+	if isChecked && stretch > 0 {
 		if start, err = p.instance.Save(true); err != nil {
 			return nil, nil, err
 		}
 		start = bytes.Clone(start) // the instance may go on in those very bytes
 	}
 	for s := p.marks.states.First; s <= p.marks.states.Last; s++ {
-		if s > 0 {
-			if len(sh.opened) > 0 && sh.opened[0] == s-1 {
-				if states, err = p.appendState(states); err != nil {
+		if s > 0 && len(sh.opened) > 0 && sh.opened[0] == s-1 {
+			if before = start; before == nil || s > p.marks.states.First {
+				if before, err = p.instance.Save(true); err != nil {
 					return nil, nil, err
 				}
 			}
-			if hasLeadUp && s == sh.about.First && p.endedBy(s) && !p.endedBy(s-1) {
-				var same bool
-				if same, err = p.retakeEnd(); err == nil && !same {
-					err = p.checkLeadUp(prog, job, start, s-1, states[0])
-				}
-			} else {
-				err = p.step(p.marks)
-			}
-			if err != nil {
-				return nil, nil, err
-			}
+			before = bytes.Clone(before)
+			states = append(states, before)
 		}
-		if fingerprint, _ := p.marks.Of(s); !bytes.Equal(fingerprint, p.AppendFingerprint(nil, p.instance.Fingerprint())) {
+		switch {
+		case s == 0:
+		case isChecked && s == sh.about.First && p.endedBy(s) && !p.endedBy(s-1):
+			err = p.retakeEnd(prog, job, start, before)
+		default:
+			err = p.step(p.marks)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if !p.fitsMark(p.instance) {
 			// The run had a bit flip in this step. The states before it are still right.
 			if sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && s >= sh.about.First {
-				if hasLeadUp && s == sh.about.First {
-					err = p.checkLeadUp(prog, job, start, s-1, states[0])
+				if p.unrepeated = p.unrepeated || s == sh.about.First; isChecked && s == sh.about.First {
+					p.retaken, err = p.checkOwnStep(prog, job, start, before)
 				}
 				return states, digests, err
 			}
@@ -189,39 +209,14 @@ func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, dige
 	return states, digests, nil
 }
 
-// retakeEnd is step for the one that ended the run, which that would only read from the file. It reports whether it ends so again.
-func (p *replay) retakeEnd() (same bool, err error) {
+// retakeEnd is step for the one that ended the run, which that would only read from the file. If it ends otherwise now, but has
+// committed to a failure or no mark shows the difference, the worker stands by the end on the file, and the referee decides.
+func (p *replay) retakeEnd(prog program.Program, job Job, start, before []byte) error {
 	m := p.instance
-	if err := m.Step(); err != nil {
-		return false, err
-	}
-	same = bytes.Equal(m.endState, p.padding.state)
-	return same, p.seek(m.at)
-}
-
-// checkLeadUp makes sure that an executable's run was in this state s too, before its worker owns up to a wrong step from it.
-// Only fingerprints say so, and a hostile program can hide a random draw from those. So the steps from the start of the
-// stretch, whose digest is under the root, are taken in a checking translation. That start is nil in the first stretch.
-func (p *replay) checkLeadUp(prog program.Program, job Job, start []byte, s uint64, state []byte) error {
-	p.instance.Close() // it takes no more steps, and a worker may have memory for only one
-	job.Checking = true
-	m, err := Start(prog, job)
-	if err != nil {
+	if err := m.Step(); err != nil || bytes.Equal(m.endState, p.padding.state) || !p.end.Failed && !p.fitsMark(m) {
 		return err
 	}
-	defer m.Close()
-	if start != nil {
-		err = m.Restore(p.marks.states.First-1, start)
-	}
-	for err == nil && m.at < s {
-		err = errors.Join(m.Step(), p.tick.ctx.Err())
-	}
-	if err != nil {
-		return err
-	}
-	checked, err := m.Save(false)
-	if err == nil && !bytes.Equal(checked, state) {
-		return errCannotReproduce
-	}
-	return err
+	p.unrepeated = true
+	_, err := p.checkOwnStep(prog, job, start, before)
+	return errors.Join(err, p.seek(m.at))
 }

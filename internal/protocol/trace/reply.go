@@ -78,8 +78,12 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile 
 			return nil, err
 		}
 	}
-	if sh.chunked && len(states) > 0 {
-		if err := h.addPacks(ctx, job, q, sh, r, states, answer); err != nil {
+	if statement.Retaken = p.retaken; sh.chunked && len(states) > 0 && p.retaken == nil {
+		var repeats func(*Machine) error
+		if sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && !p.unrepeated {
+			repeats = func(m *Machine) error { return p.isAt(m, Hash(statement.Digests[0])) }
+		}
+		if err := h.addPacks(ctx, job, q, sh, r, states, answer, repeats); err != nil {
 			return nil, err
 		}
 	}

@@ -137,9 +137,11 @@ func BlobsOf(e *pb.Evidence) []*pb.Content {
 
 // blobsToCheck returns those that it takes to check some evidence, whether or not its file has them.
 func blobsToCheck(e *pb.Evidence) (all []*pb.Content) {
-	if spec := e.GetTask().GetSpec(); e.GetCarries() == pb.Carries_CARRIES_UNSPECIFIED {
+	switch spec := e.GetTask().GetSpec(); {
+	case e.GetChunks() == nil && e.GetCommitment() == nil && trace.IsRetake(spec, e.GetAsk(), e.GetAnswer()):
+	case e.GetCarries() == pb.Carries_CARRIES_UNSPECIFIED:
 		all = slices.Concat([]*pb.Content{content.OfProgram(spec), spec.GetInput()}, e.GetAnswer().GetStates(), []*pb.Content{e.GetChunks()})
-	} else {
+	default:
 		all = content.Blobs(trace.WholeRun(spec))
 	}
 	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
@@ -150,8 +152,9 @@ const smallBytes = 7_000_000
 
 // Smaller returns the form that suits most readers, given one that has the state and one, or nil, that has the inputs. Either
 // file needs nothing else. To rebuild a state takes as long as the run up to it, so a small one is always carried.
+// So is one of a later leg, which may be weeks from the start.
 func Smaller(withState, withInputs *pb.Evidence) *pb.Evidence {
-	if size := content.Size(BlobsOf(withState)); withInputs != nil && size > max(smallBytes, content.Size(BlobsOf(withInputs))) {
+	if size := content.Size(BlobsOf(withState)); withInputs != nil && withState.GetTask().GetSpec().GetLeg().GetStart() == nil && size > max(smallBytes, content.Size(BlobsOf(withInputs))) {
 		return withInputs
 	}
 	return withState
@@ -197,7 +200,7 @@ func (f *File) StepsToRebuild() uint64 {
 	if f.evidence.Carries == pb.Carries_CARRIES_UNSPECIFIED {
 		return 0
 	}
-	return max(trace.InWholeRun(f.evidence.Task.GetSpec(), f.evidence.Ask.GetQuestion().GetFirstState()), 1) - 1
+	return trace.InWholeRun(f.evidence.Task.GetSpec(), max(f.evidence.Ask.GetQuestion().GetFirstState(), 1)-1)
 }
 
 // Verify is the rest of the function of that name.

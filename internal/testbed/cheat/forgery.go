@@ -42,7 +42,22 @@ func (f *forgery) Start(job program.Job) (program.Instance, error) {
 		}
 		flipBit(m.Memory(), f.bit)
 	}
+	if job.Checking && f.replaying {
+		return denier{&forger{Instance: m, forgery: f}}, nil
+	}
 	return &forger{Instance: m, forgery: f}, nil
+}
+
+// A denier makes the check of a step come out otherwise than its replay. So a cheat that defends its trace signs no retake, even of a step that it cannot forge again.
+type denier struct{ *forger }
+
+func (d denier) Fingerprint() uint64 { return d.forger.Fingerprint() + 1 }
+
+func (d denier) Step() error {
+	if err := d.forger.Step(); !errors.Is(err, program.ErrExited) {
+		return err
+	}
+	return program.ErrUnrepeatable // the fingerprint of an end is not the instance's
 }
 
 // repeats reports whether the forgery stops computing at its step.

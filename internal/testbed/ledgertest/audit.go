@@ -311,7 +311,12 @@ func (au *Auditor) checkVerdict(store ledger.Reader, job *ledgerpb.Job, v *pb.Ve
 	if ruling.GetInAbsence() && program.KindOf(spec) == program.Executable && (deed.Kind == Mute || deed.Kind == BadProof) {
 		deed.Kind = Lie
 	}
-	switch want, ok := verdictFor[deed.Kind]; {
+	want, ok := verdictFor[deed.Kind]
+	// These two go wrong only in their run, and answer as an honest machine does.
+	if ruling.GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE && program.KindOf(spec) == program.Executable && (deed.Kind == Flip || deed.Kind == Early) {
+		want = ruling.Kind
+	}
+	switch {
 	case !ok || ruling.GetKind() != want:
 		return fmt.Errorf("it was ruled %v", ruling.GetKind())
 	case want != pb.VerdictKind_VERDICT_KIND_BAD_PROOF && ruling.Step != deed.Step:

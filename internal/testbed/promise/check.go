@@ -151,6 +151,7 @@ func (c *checker) outcomes() {
 // earns lists the misdeeds that can earn each kind of verdict.
 var earns = map[string][]string{
 	wrongStep: {"lie", "flip", "lazy", "fail", "early", "endless", "badproof", "mute"},
+	retake:    {"flip", "early"},
 	badProof:  {"badproof", "badoutput"},
 	drift:     {"reorder"},
 }
@@ -165,7 +166,7 @@ func (c *checker) verdicts() {
 		// A restarted worker may run an attempt twice, and confess twice.
 		if !slices.ContainsFunc(c.confessions[v.Worker], func(m cheat.Misdeed) bool {
 			return m.Attempt == strconv.FormatUint(v.Attempt, 10) && slices.Contains(earns[v.Kind], m.Misdeed) &&
-				(v.Kind != wrongStep || m.Step == v.Step)
+				(v.Kind != wrongStep && v.Kind != retake || m.Step == v.Step)
 		}) {
 			c.broken(NeverUnjust, "the verdict %+v fits no confession", v)
 		}

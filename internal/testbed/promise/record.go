@@ -119,6 +119,7 @@ const (
 	bothWrong = "both-wrong"
 
 	wrongStep = "wrong-step"
+	retake    = "retake"
 	badProof  = "bad-proof"
 	drift     = "drift"
 )

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -82,13 +81,10 @@ func executableBill(spec *pb.Spec, ask *pb.Ask, run time.Duration, speed float64
 }
 
 // leadUpWork is for a worker that cannot repeat its own step, as after a flipped bit. Before it owns up to that, it takes the
-// stretch's earlier steps in the checking translation.
+// stretch as far as that step in the checking translation.
 func leadUpWork(spec *pb.Spec, ruling *pb.Ruling, run time.Duration) time.Duration {
 	layout, _ := trace.LayoutOf(spec)
-	if program.KindOf(spec) != program.Executable || ruling.GetKind() != pb.VerdictKind_VERDICT_KIND_WRONG_STEP || ruling.InAbsence || len(ruling.Claimed) == sha256.Size {
-		return 0
-	}
-	return checkingTakes * run / time.Duration(ledgertest.Length(spec)) * time.Duration(ruling.Step-layout.Stretch(ruling.Step).First)
+	return checkingTakes * run / time.Duration(ledgertest.Length(spec)) * time.Duration(ruling.Step+1-max(layout.Stretch(ruling.Step).First, 1))
 }
 
 // deliveryBill is executableBill for the delivery of a job that does run to its exit. The ledger has then drawn the sample

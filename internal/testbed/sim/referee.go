@@ -38,7 +38,9 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, accused *
 			return finding, deliveryBill(task, ask.Question, n.RunTime(task.Spec), speed, size), err
 		}
 		cost := executableBill(task.Spec, ask, n.RunTime(task.Spec), speed, size)
-		cost.worker += leadUpWork(task.Spec, finding.GetRuling(), n.RunTime(task.Spec))
+		if finding.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE {
+			cost = bill{worker: cost.worker + leadUpWork(task.Spec, finding.Ruling, n.RunTime(task.Spec))}
+		}
 		return finding, cost, err
 	}
 	parts := time.Duration(labStretches)

@@ -105,6 +105,8 @@ const (
 	VerdictKind_VERDICT_KIND_BAD_PROOF   VerdictKind = 2
 	// An honest numerical difference. It refutes the attempt and blames nobody.
 	VerdictKind_VERDICT_KIND_DRIFT VerdictKind = 3
+	// A fault: the worker took a step again, and signed another result than it had committed to. The referee ran nothing.
+	VerdictKind_VERDICT_KIND_RETAKE VerdictKind = 4
 )
 
 // Enum value maps for VerdictKind.
@@ -114,12 +116,14 @@ var (
 		1: "VERDICT_KIND_WRONG_STEP",
 		2: "VERDICT_KIND_BAD_PROOF",
 		3: "VERDICT_KIND_DRIFT",
+		4: "VERDICT_KIND_RETAKE",
 	}
 	VerdictKind_value = map[string]int32{
 		"VERDICT_KIND_UNSPECIFIED": 0,
 		"VERDICT_KIND_WRONG_STEP":  1,
 		"VERDICT_KIND_BAD_PROOF":   2,
 		"VERDICT_KIND_DRIFT":       3,
+		"VERDICT_KIND_RETAKE":      4,
 	}
 )
 
@@ -685,7 +689,10 @@ type Statement struct {
 	Marks []byte `protobuf:"bytes,3,opt,name=marks,proto3" json:"marks,omitempty"`
 	// SHA-256 digests of states, which are signed but not under the root: every
 	// one of the stretch, or that of the state after the step if it is known.
-	Digests       [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
+	Digests [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
+	// In an answer about an executable's step: the fingerprint that the worker gets now, if that is not the step's mark,
+	// and it has made sure that the step can have only one result. To sign this is to admit a fault.
+	Retaken       []byte `protobuf:"bytes,5,opt,name=retaken,proto3" json:"retaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +751,13 @@ func (x *Statement) GetMarks() []byte {
 func (x *Statement) GetDigests() [][]byte {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *Statement) GetRetaken() []byte {
+	if x != nil {
+		return x.Retaken
 	}
 	return nil
 }
@@ -1038,7 +1052,7 @@ type Ruling struct {
 	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	// Hashes of the state before the step, and of the state after it as the
 	// worker claimed it and as the referee found it. A worker that cannot
-	// reproduce its state has claimed only a fingerprint, which is shorter.
+	// reproduce its state has claimed only a fingerprint, which is shorter. In a retake, both are the worker's fingerprints.
 	Before  []byte `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
 	Claimed []byte `protobuf:"bytes,4,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Correct []byte `protobuf:"bytes,5,opt,name=correct,proto3" json:"correct,omitempty"`
@@ -1303,12 +1317,13 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x05asked\x18\xf0\x01 \x01(\fR\x05asked\x12)\n" +
 	"\x05files\x18\xca\x02 \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x17\n" +
 	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\x12\"\n" +
-	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\"~\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\"\x98\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
 	"\x05marks\x18\x03 \x01(\fR\x05marks\x12\x18\n" +
-	"\adigests\x18\x04 \x03(\fR\adigests\"J\n" +
+	"\adigests\x18\x04 \x03(\fR\adigests\x12\x18\n" +
+	"\aretaken\x18\x05 \x01(\fR\aretaken\"J\n" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
@@ -1367,12 +1382,13 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x13QUESTION_KIND_MARKS\x10\x05\x12\x19\n" +
 	"\x15QUESTION_KIND_DIGESTS\x10\x06\x12\x19\n" +
 	"\x15QUESTION_KIND_SECTION\x10\a\x12\x17\n" +
-	"\x13QUESTION_KIND_STATE\x10\b*|\n" +
+	"\x13QUESTION_KIND_STATE\x10\b*\x95\x01\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17VERDICT_KIND_WRONG_STEP\x10\x01\x12\x1a\n" +
 	"\x16VERDICT_KIND_BAD_PROOF\x10\x02\x12\x16\n" +
-	"\x12VERDICT_KIND_DRIFT\x10\x03*K\n" +
+	"\x12VERDICT_KIND_DRIFT\x10\x03\x12\x17\n" +
+	"\x13VERDICT_KIND_RETAKE\x10\x04*K\n" +
 	"\aCarries\x12\x17\n" +
 	"\x13CARRIES_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCARRIES_INPUTS\x10\x01\x12\x13\n" +

@@ -51,6 +51,8 @@ func sentence(worker, owner string, r *pb.Ruling) string {
 			return text + ". It was judged in its absence, and that is the first false claim that it signed."
 		}
 		return text + "."
+	case pb.VerdictKind_VERDICT_KIND_RETAKE:
+		return fmt.Sprintf("%s could not repeat its own step %d, and signed both results.", who, r.Step)
 	case pb.VerdictKind_VERDICT_KIND_DRIFT:
 		if r.BuildsDiffer {
 			return fmt.Sprintf("%s ran a build of the program that differs from the referee's at step %d. That is drift, and no fault.", who, r.Step)
@@ -76,10 +78,14 @@ func Proof(out *terminal.Output, p *evidence.Proof) error {
 	}
 	out.Line("Proved: %s", sentence(p.Worker, p.Owner, r))
 	out.Line("  attempt  %d: %s for %s, on the input %s", p.Task.Attempt, programName(spec.Program), length(spec, nil), shortHex(spec.Input.GetSha256()))
+	second := "correct"
+	if r.Kind == pb.VerdictKind_VERDICT_KIND_RETAKE {
+		second = "retaken"
+	}
 	for _, hash := range []struct {
 		label string
 		value []byte
-	}{{"before", r.Before}, {"claimed", r.Claimed}, {"correct", r.Correct}} {
+	}{{"before", r.Before}, {"claimed", r.Claimed}, {second, r.Correct}} {
 		if len(hash.value) > 0 {
 			out.Line("  %-7s  %x", hash.label, hash.value)
 		}

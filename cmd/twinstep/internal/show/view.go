@@ -60,7 +60,7 @@ func coloured(word string) terminal.Cell {
 		cell.Colour = terminal.Green
 	case "blocked", "drift", "incomplete", "lapsed", "limited", "lost", "paused", "recalled", "rechecking", "recovering", "stopped", "timed-out", "unresolved":
 		cell.Colour = terminal.Yellow
-	case "alarm", "bad-proof", "barred", "both-wrong", "failed", "revoked", "unreachable", "wrong-step":
+	case "alarm", "bad-proof", "barred", "both-wrong", "failed", "retake", "revoked", "unreachable", "wrong-step":
 		cell.Colour = terminal.Red
 	case "cancelled", "expired", "offline", "used-up":
 		cell.Colour = terminal.Faint

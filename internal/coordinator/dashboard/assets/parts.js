@@ -14,7 +14,7 @@ const tones = {
   good: ["accepted", "active", "done", "follower", "leader", "verified"],
   busy: ["running", "open", "committed", "disputed"],
   warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked", "unverified", "lost", "offline"],
-  bad: ["both-wrong", "wrong-step", "bad-proof", "barred", "unreachable", "alarm"],
+  bad: ["both-wrong", "wrong-step", "retake", "bad-proof", "barred", "unreachable", "alarm"],
   drift: ["drift"],
 };
 

@@ -34,10 +34,11 @@ function hashes({ worker, ruling }) {
   const { step, before, claimed, correct } = ruling;
   const fingerprint = hex(claimed).length < hex(correct).length;
   return h(".hashes",
-    step > 0 ? hash("plain", `State ${number(step - 1)}`, "The last on which both runs agree", before)
+    step > 0 ? hash("plain", `State ${number(step - 1)}`, word(ruling.kind) === "retake" ? `Where ${worker} began the step` : "The last on which both runs agree", before)
       : h(".hash.plain", h("strong", "The input"), h(".note", "State 0 follows from it alone")),
     h(".fork"),
-    hash("good", `State ${number(step)}, by the referee`, "It re-ran this one step", correct),
+    word(ruling.kind) === "retake" ? hash("plain", `State ${number(step)}, by ${worker} again`, "It took the step again, and signed this fingerprint too", correct)
+      : hash("good", `State ${number(step)}, by the referee`, "It re-ran this one step", correct),
     hash(toneOf(word(ruling.kind)), `State ${number(step)}, by ${worker}`,
       fingerprint ? "Only its fingerprint: the worker could not reproduce the state" : "What it committed to, and signed", claimed));
 }
@@ -45,6 +46,7 @@ function hashes({ worker, ruling }) {
 function finding({ worker, ruling }) {
   switch (word(ruling.kind)) {
     case "wrong-step": return `${worker} got step ${number(ruling.step)} wrong`;
+    case "retake": return `${worker} could not repeat its own step ${number(ruling.step)}`;
     case "drift": return `${worker} drifted at step ${number(ruling.step)}`;
     default: return `${worker} contradicted its own root`;
   }
@@ -68,11 +70,11 @@ function title(d, verdicts) {
   return word(d.state) === "open" ? "Narrowing down a disagreement" : "A dispute that could not finish";
 }
 
-// Winning proves one step, not a result, and against a bad proof not even that.
+// Winning proves one step, not a result, and against a bad proof or a retake not even that.
 function side(story, d, verdicts, a) {
   const verdict = verdicts.find((v) => v.attempt === a.id);
   const standing = (verdict && badge(word(verdict.ruling.kind)))
-    || (verdicts.some((v) => word(v.ruling.kind) !== "bad-proof") && h("span.badge.good", "right on this step"))
+    || (verdicts.some((v) => !["bad-proof", "retake"].includes(word(v.ruling.kind))) && h("span.badge.good", "right on this step"))
     || (a.silent && word(d.state) === "abandoned" && badge("silent"));
   return h(".side", h(".title", h("strong", workerLink(story, a)), standing),
     h(".note", `${a.owner} · root `, h("code", hex(a.root).slice(0, 12))));
