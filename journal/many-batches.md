@@ -44,4 +44,4 @@ An earlier try never finished submitting, because every node read jobs of every 
 
 ## What is left
 
-Batches with different programs or shared inputs have different rankings, as they have different admission tests and staging. Small batches of one priority start in the order submitted, so one lab's thousands go before another lab's one.
+Batches with different programs or shared inputs have different rankings, as they have different admission tests and staging. A lab's small batches of one priority start in the order submitted. [Labs take turns](lab-shares.md).

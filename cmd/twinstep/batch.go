@@ -352,7 +352,7 @@ The runs that workers already have keep their places.`,
   twinstep resume mon --priority 2`,
 		Args: cli.Arguments("BATCH"),
 	}
-	command.Flags().Int32Var(&priority, "priority", 0, "from now on, go ahead of batches with a lower `NUMBER`")
+	command.Flags().Int32Var(&priority, "priority", 0, "from now on, go ahead of your lab's batches with a lower `NUMBER`")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var b *pb.Batch
 		if !command.Flags().Changed("priority") {

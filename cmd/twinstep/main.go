@@ -78,7 +78,7 @@ worker at fault, with evidence that anyone can check.`,
 		insist(reportCommand(a)), receiptCommand(a), verifyCommand(a), verdictsCommand(a), evidenceCommand(a), insist(auditCommand(a)), insist(alarmsCommand(a)), checkpointCommand(a))
 	heading("To lend a machine:", workerCommand(a), accountsCommand(a))
 	heading("To run a cluster:",
-		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), workersCommand(a),
+		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), labCommand(a), workersCommand(a),
 		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a), salvageCommand(a), releaseCommand(a))
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print this program's version", Args: cobra.NoArgs,

@@ -79,6 +79,8 @@ var rules = map[string]Rule{
 	twinstepv1connect.OperatorServiceListOwnersProcedure:    mayReadOrOwn,
 	twinstepv1connect.OperatorServiceListPartiesProcedure:   mayRead,
 	twinstepv1connect.OperatorServiceSetOwnerProcedure:      MayOperate,
+	twinstepv1connect.OperatorServiceListLabsProcedure:      mayRead,
+	twinstepv1connect.OperatorServiceSetLabProcedure:        MayOperate,
 
 	twinstepv1connect.OverviewServiceGetFleetProcedure:     mayRead,
 	twinstepv1connect.OverviewServiceListWaitsProcedure:    mayRead,

@@ -67,7 +67,7 @@ func (a *api) handler() http.Handler {
 	for name, call := range map[string]query{
 		"batches": a.vouched(a.batches), "jobs": a.vouched(a.jobs), "job": a.vouched(a.job), "log": a.vouched(a.log),
 		"alarms": a.vouched(a.alarms), "report": a.vouched(a.report),
-		"timeline": a.timeline, "waits": a.waits, "slots": a.slots, "verdicts": a.verdicts, "parties": a.parties, "owners": a.owners, "workers": a.workers,
+		"timeline": a.timeline, "waits": a.waits, "slots": a.slots, "verdicts": a.verdicts, "parties": a.parties, "labs": a.labs, "owners": a.owners, "workers": a.workers,
 		"nodes": a.nodes, "program": a.program, "pin": a.pin,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {

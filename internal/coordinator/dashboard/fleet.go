@@ -66,6 +66,18 @@ func (a *api) parties(ctx context.Context, q url.Values) (any, error) {
 	return object{"count": len(parties), "parties": records, "nextPage": next}, nil
 }
 
+func (a *api) labs(ctx context.Context, q url.Values) (any, error) {
+	labs := []record{}
+	for lab, err := range a.cluster.Labs(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		labs = append(labs, record{lab})
+	}
+	shown, next := screen(labs, q)
+	return object{"count": len(labs), "labs": shown, "nextPage": next}, nil
+}
+
 func (a *api) workers(ctx context.Context, q url.Values) (any, error) {
 	c, err := a.fleet.take(ctx, a.cluster)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -43,6 +44,7 @@ type Ledger struct {
 	attempts map[uint64]Held // running or committed, in an open job
 	workers  []*Worker       // by id, from 1
 	lost     map[string]bool // blobs, by digest
+	labs     map[labs.Lab]*ledgerpb.Lab
 	logTail  logTail
 	applying Reader // the store, during Apply
 }
@@ -119,6 +121,7 @@ func Load(r Reader) *Ledger {
 		jobs:     map[JobID]*ledgerpb.Job{},
 		attempts: map[uint64]Held{},
 		lost:     map[string]bool{},
+		labs:     map[labs.Lab]*ledgerpb.Lab{},
 		drawn:    map[string]map[*ledgerpb.Job]bool{},
 		census:   census{workers: map[*Party]int{}, able: map[*Party]bool{}, trusted: map[*Worker]bool{}},
 	}
@@ -129,6 +132,9 @@ func Load(r Reader) *Ledger {
 	l.addWorkers()
 	for _, w := range l.workers {
 		l.countWorker(w, &news{})
+	}
+	for _, lab := range scan[ledgerpb.Lab](r, labShares.key(), nil) {
+		l.labs[labs.Lab(lab.Name)] = lab
 	}
 	for _, digest := range ReadLost(r) {
 		l.lost[string(digest)] = true
@@ -279,6 +285,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.takeAction(c.TakeAction)
 	case *ledgerpb.Command_SetOwner:
 		t.setOwner(c.SetOwner)
+	case *ledgerpb.Command_SetLab:
+		t.setLab(c.SetLab)
 	case *ledgerpb.Command_SetInvited:
 		t.edit.SetInvited(c.SetInvited)
 	case *ledgerpb.Command_AddProgram:

@@ -52,6 +52,7 @@ const (
 	workers     table = 'w' // worker → Worker
 	owners      table = 'p' // name → Owner
 	parties     table = 'g' // name → Party
+	labShares   table = 'A' // name → Lab
 	programs    table = 'P' // name → Versions
 	tokens      table = 't' // id → Token
 	blobs       table = 'x' // digest → BlobUse

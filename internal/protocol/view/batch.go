@@ -3,6 +3,7 @@ package view
 import (
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/throughput"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -29,7 +30,8 @@ type Batch struct {
 	Name                            string
 	Programs                        [][]byte
 	Shared                          *pb.Spec
-	Priority                        int32
+	Priority, Rank                  int32 // see [ledger.Ledger.Rank]
+	LabWeight                       uint32
 	BothAtOnce, Legs, BuiltOnOthers bool
 	DrawShare, TrustedShare         float64
 	DeadlineAfterMs                 int64
@@ -52,7 +54,7 @@ func ofBatch(l *ledger.Ledger, id uint32) Batch {
 		Running: ledger.Running(r), Starting: ledger.Starting(r), Working: ledger.Working(r), NeedsStaging: live.NeedsStaging(),
 		Jobs: r.Jobs, Started: r.Started, Ended: r.Accepted + r.BothWrong + r.Unresolved, OpenDisputes: r.OpenDisputes, OpenRecalls: r.OpenRecalls,
 		SampleFailures: l.SampleFailures(r), AgeMs: r.AgeMs, BegunClockMs: r.BegunClockMs,
-		Name: r.Name, Programs: r.Programs, Shared: r.Shared, Priority: o.GetPriority(),
+		Name: r.Name, Programs: r.Programs, Shared: r.Shared, Priority: o.GetPriority(), Rank: l.Rank(r), LabWeight: l.Lab(labs.Of(r.Name)).Weight,
 		BothAtOnce: o.GetBothAtOnce(), Legs: ledger.HasLegs(o), BuiltOnOthers: r.BuiltOnOthers,
 		DrawShare: ledger.DrawShare(r), TrustedShare: o.GetTrustedShare(), DeadlineAfterMs: o.GetDeadlineAfterMs(),
 		Run: time.Duration(o.GetRunMs()) * time.Millisecond, LeastRun: time.Duration(ledger.LeastRunMs(o)) * time.Millisecond, record: r,

@@ -84,7 +84,7 @@ func (x Close_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Close_Reason.Descriptor instead.
 func (Close_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41, 0}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // Proposal is a group of commands, applied in order and atomically.
@@ -282,6 +282,7 @@ type Command struct {
 	//	*Command_GiveUp
 	//	*Command_FreeTrace
 	//	*Command_LateRoot
+	//	*Command_SetLab
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -736,6 +737,15 @@ func (x *Command) GetLateRoot() *LateRoot {
 	return nil
 }
 
+func (x *Command) GetSetLab() *SetLab {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetLab); ok {
+			return x.SetLab
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -927,6 +937,10 @@ type Command_LateRoot struct {
 	LateRoot *LateRoot `protobuf:"bytes,610,opt,name=late_root,json=lateRoot,proto3,oneof"`
 }
 
+type Command_SetLab struct {
+	SetLab *SetLab `protobuf:"bytes,900,opt,name=set_lab,json=setLab,proto3,oneof"`
+}
+
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
@@ -1016,6 +1030,8 @@ func (*Command_GiveUp) isCommand_Kind() {}
 func (*Command_FreeTrace) isCommand_Kind() {}
 
 func (*Command_LateRoot) isCommand_Kind() {}
+
+func (*Command_SetLab) isCommand_Kind() {}
 
 // Stage adds a run of jobs to a batch. The last run brings the batch into being.
 type Stage struct {
@@ -2209,6 +2225,67 @@ func (x *SetOwner) GetInterchangeable() bool {
 	return false
 }
 
+// SetLab changes the fields of a lab's record that are set.
+type SetLab struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Weight        *uint32                `protobuf:"varint,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	MaxPriority   *int32                 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3,oneof" json:"max_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLab) Reset() {
+	*x = SetLab{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLab) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLab) ProtoMessage() {}
+
+func (x *SetLab) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLab.ProtoReflect.Descriptor instead.
+func (*SetLab) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetLab) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetLab) GetWeight() uint32 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *SetLab) GetMaxPriority() int32 {
+	if x != nil && x.MaxPriority != nil {
+		return *x.MaxPriority
+	}
+	return 0
+}
+
 // SetInvited declares the size of an invited party, which may be new.
 type SetInvited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2220,7 +2297,7 @@ type SetInvited struct {
 
 func (x *SetInvited) Reset() {
 	*x = SetInvited{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2309,7 @@ func (x *SetInvited) String() string {
 func (*SetInvited) ProtoMessage() {}
 
 func (x *SetInvited) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2322,7 @@ func (x *SetInvited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvited.ProtoReflect.Descriptor instead.
 func (*SetInvited) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetInvited) GetParty() string {
@@ -2276,7 +2353,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2365,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2378,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -2352,7 +2429,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2441,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2454,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Volunteer) GetInvitation() string {
@@ -2405,7 +2482,7 @@ type Arrive struct {
 
 func (x *Arrive) Reset() {
 	*x = Arrive{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2494,7 @@ func (x *Arrive) String() string {
 func (*Arrive) ProtoMessage() {}
 
 func (x *Arrive) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2507,7 @@ func (x *Arrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
 func (*Arrive) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Arrive) GetWorker() uint32 {
@@ -2457,7 +2534,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2546,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2559,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Remove) GetWorkers() []uint32 {
@@ -2508,7 +2585,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2597,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2610,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -2593,7 +2670,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2682,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2695,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -2702,7 +2779,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2791,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2804,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -2762,7 +2839,7 @@ type AddHint struct {
 
 func (x *AddHint) Reset() {
 	*x = AddHint{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2851,7 @@ func (x *AddHint) String() string {
 func (*AddHint) ProtoMessage() {}
 
 func (x *AddHint) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2864,7 @@ func (x *AddHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHint.ProtoReflect.Descriptor instead.
 func (*AddHint) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddHint) GetAttempt() uint64 {
@@ -2831,7 +2908,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2920,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2933,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -2953,7 +3030,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3042,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3055,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Tick) GetClockMs() int64 {
@@ -3003,7 +3080,7 @@ type HoldDraws struct {
 
 func (x *HoldDraws) Reset() {
 	*x = HoldDraws{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3092,7 @@ func (x *HoldDraws) String() string {
 func (*HoldDraws) ProtoMessage() {}
 
 func (x *HoldDraws) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3105,7 @@ func (x *HoldDraws) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
 func (*HoldDraws) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HoldDraws) GetRanking() []string {
@@ -3065,7 +3142,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3154,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3167,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deal) GetTickets() []string {
@@ -3122,7 +3199,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3211,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3224,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -3197,7 +3274,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3286,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3299,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -3252,7 +3329,7 @@ type LateRoot struct {
 
 func (x *LateRoot) Reset() {
 	*x = LateRoot{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3341,7 @@ func (x *LateRoot) String() string {
 func (*LateRoot) ProtoMessage() {}
 
 func (x *LateRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3354,7 @@ func (x *LateRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateRoot.ProtoReflect.Descriptor instead.
 func (*LateRoot) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LateRoot) GetWorker() uint32 {
@@ -3320,7 +3397,7 @@ type Hasten struct {
 
 func (x *Hasten) Reset() {
 	*x = Hasten{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3409,7 @@ func (x *Hasten) String() string {
 func (*Hasten) ProtoMessage() {}
 
 func (x *Hasten) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3422,7 @@ func (x *Hasten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hasten.ProtoReflect.Descriptor instead.
 func (*Hasten) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Hasten) GetAttempt() uint64 {
@@ -3372,7 +3449,7 @@ type FreeTrace struct {
 
 func (x *FreeTrace) Reset() {
 	*x = FreeTrace{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3461,7 @@ func (x *FreeTrace) String() string {
 func (*FreeTrace) ProtoMessage() {}
 
 func (x *FreeTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3474,7 @@ func (x *FreeTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeTrace.ProtoReflect.Descriptor instead.
 func (*FreeTrace) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FreeTrace) GetAttempt() uint64 {
@@ -3428,7 +3505,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3517,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3530,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Close) GetReason() Close_Reason {
@@ -3523,7 +3600,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3612,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3625,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Open) GetBatch() uint32 {
@@ -3578,7 +3655,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3667,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[43]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3680,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{43}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -3636,7 +3713,7 @@ type RecallMore struct {
 
 func (x *RecallMore) Reset() {
 	*x = RecallMore{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3725,7 @@ func (x *RecallMore) String() string {
 func (*RecallMore) ProtoMessage() {}
 
 func (x *RecallMore) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[44]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3738,7 @@ func (x *RecallMore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
 func (*RecallMore) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{44}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
 }
 
 // Fade lowers all suspicion, because time has passed.
@@ -3675,7 +3752,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3764,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[45]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3777,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{45}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -3721,7 +3798,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3810,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[46]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3823,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{46}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -3790,7 +3867,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3879,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[47]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3892,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{47}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3917,7 +3994,7 @@ type RecallsRestOn struct {
 
 func (x *RecallsRestOn) Reset() {
 	*x = RecallsRestOn{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4006,7 @@ func (x *RecallsRestOn) String() string {
 func (*RecallsRestOn) ProtoMessage() {}
 
 func (x *RecallsRestOn) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[48]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4019,7 @@ func (x *RecallsRestOn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallsRestOn.ProtoReflect.Descriptor instead.
 func (*RecallsRestOn) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{48}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RecallsRestOn) GetParties() uint32 {
@@ -3979,7 +4056,7 @@ type Statements struct {
 
 func (x *Statements) Reset() {
 	*x = Statements{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4068,7 @@ func (x *Statements) String() string {
 func (*Statements) ProtoMessage() {}
 
 func (x *Statements) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[49]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4081,7 @@ func (x *Statements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statements.ProtoReflect.Descriptor instead.
 func (*Statements) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{49}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Statements) GetBefore() int64 {
@@ -4036,7 +4113,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4125,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[50]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4138,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{50}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -4104,7 +4181,7 @@ type Clearing struct {
 
 func (x *Clearing) Reset() {
 	*x = Clearing{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4193,7 @@ func (x *Clearing) String() string {
 func (*Clearing) ProtoMessage() {}
 
 func (x *Clearing) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[51]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4206,7 @@ func (x *Clearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clearing.ProtoReflect.Descriptor instead.
 func (*Clearing) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{51}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Clearing) GetCount() uint64 {
@@ -4156,7 +4233,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[52]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4245,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[52]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4258,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{52}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -4205,7 +4282,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xb7\x13\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xec\x13\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -4261,7 +4338,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x17.twinstep.ledger.GiveUpH\x00R\x06giveUp\x12<\n" +
 	"\n" +
 	"free_trace\x18\xa1\x01 \x01(\v2\x1a.twinstep.ledger.FreeTraceH\x00R\tfreeTrace\x129\n" +
-	"\tlate_root\x18\xe2\x04 \x01(\v2\x19.twinstep.ledger.LateRootH\x00R\blateRootB\x06\n" +
+	"\tlate_root\x18\xe2\x04 \x01(\v2\x19.twinstep.ledger.LateRootH\x00R\blateRoot\x123\n" +
+	"\aset_lab\x18\x84\a \x01(\v2\x17.twinstep.ledger.SetLabH\x00R\x06setLabB\x06\n" +
 	"\x04kindJ\x04\b\r\x10\x0eJ\x04\b\x15\x10\x16J\x04\bg\x10h\"{\n" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
@@ -4346,7 +4424,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\f_max_workersB\b\n" +
 	"\x06_slotsB\b\n" +
 	"\x06_partyB\x12\n" +
-	"\x10_interchangeable\"8\n" +
+	"\x10_interchangeable\"}\n" +
+	"\x06SetLab\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12&\n" +
+	"\fmax_priority\x18\x03 \x01(\x05H\x01R\vmaxPriority\x88\x01\x01B\t\n" +
+	"\a_weightB\x0f\n" +
+	"\r_max_priority\"8\n" +
 	"\n" +
 	"SetInvited\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
@@ -4518,7 +4602,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(Close_Reason)(0),       // 0: twinstep.ledger.Close.Reason
 	(*Proposal)(nil),        // 1: twinstep.ledger.Proposal
@@ -4544,120 +4628,122 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Readmit)(nil),         // 21: twinstep.ledger.Readmit
 	(*TakeAction)(nil),      // 22: twinstep.ledger.TakeAction
 	(*SetOwner)(nil),        // 23: twinstep.ledger.SetOwner
-	(*SetInvited)(nil),      // 24: twinstep.ledger.SetInvited
-	(*Enrol)(nil),           // 25: twinstep.ledger.Enrol
-	(*Volunteer)(nil),       // 26: twinstep.ledger.Volunteer
-	(*Arrive)(nil),          // 27: twinstep.ledger.Arrive
-	(*Remove)(nil),          // 28: twinstep.ledger.Remove
-	(*Tested)(nil),          // 29: twinstep.ledger.Tested
-	(*Commit)(nil),          // 30: twinstep.ledger.Commit
-	(*Answered)(nil),        // 31: twinstep.ledger.Answered
-	(*AddHint)(nil),         // 32: twinstep.ledger.AddHint
-	(*Grant)(nil),           // 33: twinstep.ledger.Grant
-	(*Tick)(nil),            // 34: twinstep.ledger.Tick
-	(*HoldDraws)(nil),       // 35: twinstep.ledger.HoldDraws
-	(*Deal)(nil),            // 36: twinstep.ledger.Deal
-	(*DrawFor)(nil),         // 37: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 38: twinstep.ledger.Miss
-	(*LateRoot)(nil),        // 39: twinstep.ledger.LateRoot
-	(*Hasten)(nil),          // 40: twinstep.ledger.Hasten
-	(*FreeTrace)(nil),       // 41: twinstep.ledger.FreeTrace
-	(*Close)(nil),           // 42: twinstep.ledger.Close
-	(*Open)(nil),            // 43: twinstep.ledger.Open
-	(*Silence)(nil),         // 44: twinstep.ledger.Silence
-	(*RecallMore)(nil),      // 45: twinstep.ledger.RecallMore
-	(*Fade)(nil),            // 46: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 47: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 48: twinstep.ledger.Counters
-	(*RecallsRestOn)(nil),   // 49: twinstep.ledger.RecallsRestOn
-	(*Statements)(nil),      // 50: twinstep.ledger.Statements
-	(*BlobUse)(nil),         // 51: twinstep.ledger.BlobUse
-	(*Clearing)(nil),        // 52: twinstep.ledger.Clearing
-	(*Versions)(nil),        // 53: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 54: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 55: twinstep.v1.Token
-	(*v1.Program)(nil),      // 56: twinstep.v1.Program
-	(*Sheet)(nil),           // 57: twinstep.ledger.Sheet
-	(*Batch)(nil),           // 58: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 59: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 60: twinstep.v1.Mount
-	(*LegPlan)(nil),         // 61: twinstep.ledger.LegPlan
-	(v1.Action)(0),          // 62: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 63: twinstep.v1.Finding
-	(*v1.Hint)(nil),         // 64: twinstep.v1.Hint
-	(*v1.Prefix)(nil),       // 65: twinstep.v1.Prefix
-	(*Backlog)(nil),         // 66: twinstep.ledger.Backlog
+	(*SetLab)(nil),          // 24: twinstep.ledger.SetLab
+	(*SetInvited)(nil),      // 25: twinstep.ledger.SetInvited
+	(*Enrol)(nil),           // 26: twinstep.ledger.Enrol
+	(*Volunteer)(nil),       // 27: twinstep.ledger.Volunteer
+	(*Arrive)(nil),          // 28: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 29: twinstep.ledger.Remove
+	(*Tested)(nil),          // 30: twinstep.ledger.Tested
+	(*Commit)(nil),          // 31: twinstep.ledger.Commit
+	(*Answered)(nil),        // 32: twinstep.ledger.Answered
+	(*AddHint)(nil),         // 33: twinstep.ledger.AddHint
+	(*Grant)(nil),           // 34: twinstep.ledger.Grant
+	(*Tick)(nil),            // 35: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 36: twinstep.ledger.HoldDraws
+	(*Deal)(nil),            // 37: twinstep.ledger.Deal
+	(*DrawFor)(nil),         // 38: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 39: twinstep.ledger.Miss
+	(*LateRoot)(nil),        // 40: twinstep.ledger.LateRoot
+	(*Hasten)(nil),          // 41: twinstep.ledger.Hasten
+	(*FreeTrace)(nil),       // 42: twinstep.ledger.FreeTrace
+	(*Close)(nil),           // 43: twinstep.ledger.Close
+	(*Open)(nil),            // 44: twinstep.ledger.Open
+	(*Silence)(nil),         // 45: twinstep.ledger.Silence
+	(*RecallMore)(nil),      // 46: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 47: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 48: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 49: twinstep.ledger.Counters
+	(*RecallsRestOn)(nil),   // 50: twinstep.ledger.RecallsRestOn
+	(*Statements)(nil),      // 51: twinstep.ledger.Statements
+	(*BlobUse)(nil),         // 52: twinstep.ledger.BlobUse
+	(*Clearing)(nil),        // 53: twinstep.ledger.Clearing
+	(*Versions)(nil),        // 54: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 55: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 56: twinstep.v1.Token
+	(*v1.Program)(nil),      // 57: twinstep.v1.Program
+	(*Sheet)(nil),           // 58: twinstep.ledger.Sheet
+	(*Batch)(nil),           // 59: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 60: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 61: twinstep.v1.Mount
+	(*LegPlan)(nil),         // 62: twinstep.ledger.LegPlan
+	(v1.Action)(0),          // 63: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 64: twinstep.v1.Finding
+	(*v1.Hint)(nil),         // 65: twinstep.v1.Hint
+	(*v1.Prefix)(nil),       // 66: twinstep.v1.Prefix
+	(*Backlog)(nil),         // 67: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	54, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	55, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	4,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	6,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	7,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	10, // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
 	8,  // 7: twinstep.ledger.Command.close_accounts:type_name -> twinstep.ledger.CloseAccounts
-	55, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	56, // 8: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	19, // 9: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	20, // 10: twinstep.ledger.Command.end_tokens:type_name -> twinstep.ledger.EndTokens
 	21, // 11: twinstep.ledger.Command.readmit:type_name -> twinstep.ledger.Readmit
 	22, // 12: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
 	23, // 13: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	24, // 14: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
+	25, // 14: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
 	11, // 15: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	12, // 16: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	13, // 17: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	56, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	28, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	25, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	26, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
-	27, // 22: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	29, // 23: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	30, // 24: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	31, // 25: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	32, // 26: twinstep.ledger.Command.add_hint:type_name -> twinstep.ledger.AddHint
+	57, // 18: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	29, // 19: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	26, // 20: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	27, // 21: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
+	28, // 22: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	30, // 23: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	31, // 24: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	32, // 25: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	33, // 26: twinstep.ledger.Command.add_hint:type_name -> twinstep.ledger.AddHint
 	14, // 27: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
 	15, // 28: twinstep.ledger.Command.clear:type_name -> twinstep.ledger.Clear
 	16, // 29: twinstep.ledger.Command.stored:type_name -> twinstep.ledger.Stored
-	57, // 30: twinstep.ledger.Command.sheet:type_name -> twinstep.ledger.Sheet
-	33, // 31: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	42, // 32: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
-	43, // 33: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
-	44, // 34: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	58, // 30: twinstep.ledger.Command.sheet:type_name -> twinstep.ledger.Sheet
+	34, // 31: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	43, // 32: twinstep.ledger.Command.close:type_name -> twinstep.ledger.Close
+	44, // 33: twinstep.ledger.Command.open:type_name -> twinstep.ledger.Open
+	45, // 34: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
 	18, // 35: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	17, // 36: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	47, // 37: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	46, // 38: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	45, // 39: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
-	34, // 40: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	35, // 41: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	36, // 42: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
-	38, // 43: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	40, // 44: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	48, // 37: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	47, // 38: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	46, // 39: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	35, // 40: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	36, // 41: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	37, // 42: twinstep.ledger.Command.deal:type_name -> twinstep.ledger.Deal
+	39, // 43: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	41, // 44: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
 	9,  // 45: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	41, // 46: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	39, // 47: twinstep.ledger.Command.late_root:type_name -> twinstep.ledger.LateRoot
-	58, // 48: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	5,  // 49: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	59, // 50: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	60, // 51: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	61, // 52: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
-	62, // 53: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	63, // 54: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	64, // 55: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
-	37, // 56: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	37, // 57: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
-	0,  // 58: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
-	65, // 59: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
-	66, // 60: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
-	50, // 61: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
-	49, // 62: twinstep.ledger.Counters.recalls_rest_on:type_name -> twinstep.ledger.RecallsRestOn
-	56, // 63: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	42, // 46: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	40, // 47: twinstep.ledger.Command.late_root:type_name -> twinstep.ledger.LateRoot
+	24, // 48: twinstep.ledger.Command.set_lab:type_name -> twinstep.ledger.SetLab
+	59, // 49: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	5,  // 50: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	60, // 51: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	61, // 52: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	62, // 53: twinstep.ledger.StagedJob.leg_plan:type_name -> twinstep.ledger.LegPlan
+	63, // 54: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	64, // 55: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	65, // 56: twinstep.ledger.AddHint.hint:type_name -> twinstep.v1.Hint
+	38, // 57: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	38, // 58: twinstep.ledger.Deal.jobs:type_name -> twinstep.ledger.DrawFor
+	0,  // 59: twinstep.ledger.Close.reason:type_name -> twinstep.ledger.Close.Reason
+	66, // 60: twinstep.ledger.Close.prefix:type_name -> twinstep.v1.Prefix
+	67, // 61: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	51, // 62: twinstep.ledger.Counters.earlier_statements:type_name -> twinstep.ledger.Statements
+	50, // 63: twinstep.ledger.Counters.recalls_rest_on:type_name -> twinstep.ledger.RecallsRestOn
+	57, // 64: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -4713,16 +4799,18 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_GiveUp)(nil),
 		(*Command_FreeTrace)(nil),
 		(*Command_LateRoot)(nil),
+		(*Command_SetLab)(nil),
 	}
 	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
 	file_twinstep_ledger_commands_proto_msgTypes[22].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

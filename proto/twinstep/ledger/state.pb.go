@@ -3197,6 +3197,69 @@ func (x *Milestone) GetEnded() uint32 {
 	return 0
 }
 
+// Lab is what the operator has said of one. Only the scheduler and the order of staging depend on it.
+type Lab struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Labs that have jobs to start share the fleet in this proportion.
+	Weight uint32 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Against other labs' batches, the priority of its own counts as no less than 0, and no more than this.
+	MaxPriority   int32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lab) Reset() {
+	*x = Lab{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lab) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lab) ProtoMessage() {}
+
+func (x *Lab) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lab.ProtoReflect.Descriptor instead.
+func (*Lab) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Lab) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Lab) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Lab) GetMaxPriority() int32 {
+	if x != nil {
+		return x.MaxPriority
+	}
+	return 0
+}
+
 var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
@@ -3521,7 +3584,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\rR\x05ended*\xb5\x01\n" +
+	"\x05ended\x18\x02 \x01(\rR\x05ended\"T\n" +
+	"\x03Lab\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\rR\x06weight\x12!\n" +
+	"\fmax_priority\x18\x03 \x01(\x05R\vmaxPriority*\xb5\x01\n" +
 	"\x06Replay\x12\x16\n" +
 	"\x12REPLAY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREPLAY_MARKED\x10\x01\x12\x13\n" +
@@ -3568,7 +3635,7 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Replay)(0),             // 0: twinstep.ledger.Replay
 	(Obstacle)(0),           // 1: twinstep.ledger.Obstacle
@@ -3592,67 +3659,68 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Backlog)(nil),         // 19: twinstep.ledger.Backlog
 	(*Moment)(nil),          // 20: twinstep.ledger.Moment
 	(*Milestone)(nil),       // 21: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 22: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 23: twinstep.v1.Program
-	(*v1.Spec)(nil),         // 24: twinstep.v1.Spec
-	(*v1.Odds)(nil),         // 25: twinstep.v1.Odds
-	(*v1.Dispute)(nil),      // 26: twinstep.v1.Dispute
-	(*v1.Hint)(nil),         // 27: twinstep.v1.Hint
-	(*v1.Result)(nil),       // 28: twinstep.v1.Result
-	(v1.Recall)(0),          // 29: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 30: twinstep.v1.Mount
-	(*v1.Leg)(nil),          // 31: twinstep.v1.Leg
-	(v1.AttemptState)(0),    // 32: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 33: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 34: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 35: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 36: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 37: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 38: twinstep.v1.Opened
-	(v1.Hold)(0),            // 39: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 40: twinstep.v1.Admission
+	(*Lab)(nil),             // 22: twinstep.ledger.Lab
+	(*v1.BatchOptions)(nil), // 23: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 24: twinstep.v1.Program
+	(*v1.Spec)(nil),         // 25: twinstep.v1.Spec
+	(*v1.Odds)(nil),         // 26: twinstep.v1.Odds
+	(*v1.Dispute)(nil),      // 27: twinstep.v1.Dispute
+	(*v1.Hint)(nil),         // 28: twinstep.v1.Hint
+	(*v1.Result)(nil),       // 29: twinstep.v1.Result
+	(v1.Recall)(0),          // 30: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 31: twinstep.v1.Mount
+	(*v1.Leg)(nil),          // 32: twinstep.v1.Leg
+	(v1.AttemptState)(0),    // 33: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 34: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 35: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 36: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 37: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 38: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 39: twinstep.v1.Opened
+	(v1.Hold)(0),            // 40: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 41: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	22, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	23, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	24, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
-	25, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	24, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	23, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	24, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	25, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
+	26, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	25, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	9,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
 	12, // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
-	26, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	27, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
 	12, // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	26, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	27, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
 	11, // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	27, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
+	28, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
 	0,  // 12: twinstep.ledger.Job.replay:type_name -> twinstep.ledger.Replay
-	28, // 13: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	29, // 14: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	29, // 13: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	30, // 14: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
 	7,  // 15: twinstep.ledger.Job.since:type_name -> twinstep.ledger.Since
 	1,  // 16: twinstep.ledger.Job.obstacle:type_name -> twinstep.ledger.Obstacle
-	30, // 17: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	31, // 17: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
 	8,  // 18: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
 	2,  // 19: twinstep.ledger.Job.inputs:type_name -> twinstep.ledger.Inputs
-	31, // 20: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
+	32, // 20: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
 	1,  // 21: twinstep.ledger.PendingRecall.obstacle:type_name -> twinstep.ledger.Obstacle
-	32, // 22: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	33, // 23: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	33, // 22: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	34, // 23: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
 	3,  // 24: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	34, // 25: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	33, // 26: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	34, // 27: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	35, // 28: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	36, // 29: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	35, // 25: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	34, // 26: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	35, // 27: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	36, // 28: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	37, // 29: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	18, // 30: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
 	18, // 31: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
 	4,  // 32: twinstep.ledger.Attempt.output:type_name -> twinstep.ledger.Output
 	20, // 33: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	37, // 34: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	38, // 35: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	39, // 36: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	38, // 34: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	39, // 35: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	40, // 36: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
 	15, // 37: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
 	18, // 38: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	40, // 39: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	41, // 39: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
 	18, // 40: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
 	14, // 41: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
 	18, // 42: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
@@ -3682,7 +3750,7 @@ func file_twinstep_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

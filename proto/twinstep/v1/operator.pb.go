@@ -1956,6 +1956,281 @@ func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
+type ListLabsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLabsRequest) Reset() {
+	*x = ListLabsRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLabsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLabsRequest) ProtoMessage() {}
+
+func (x *ListLabsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLabsRequest.ProtoReflect.Descriptor instead.
+func (*ListLabsRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListLabsRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListLabsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labs          []*Lab                 `protobuf:"bytes,1,rep,name=labs,proto3" json:"labs,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLabsResponse) Reset() {
+	*x = ListLabsResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLabsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLabsResponse) ProtoMessage() {}
+
+func (x *ListLabsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLabsResponse.ProtoReflect.Descriptor instead.
+func (*ListLabsResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListLabsResponse) GetLabs() []*Lab {
+	if x != nil {
+		return x.Labs
+	}
+	return nil
+}
+
+func (x *ListLabsResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+// Lab is how one shares the fleet with the others.
+type Lab struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the batches that belong to no lab. Their priorities always count in full.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Labs that have jobs to start share the fleet in this proportion. It is 1 unless the operator has set it.
+	Weight uint32 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Against other labs' batches, the priority of its own counts as no less than 0, and no more than this.
+	MaxPriority    int32  `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3" json:"max_priority,omitempty"`
+	RunningBatches uint32 `protobuf:"varint,4,opt,name=running_batches,json=runningBatches,proto3" json:"running_batches,omitempty"`
+	// Its part of the weight of the labs that have jobs to start now, or zero if it has none.
+	Share         float64 `protobuf:"fixed64,5,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lab) Reset() {
+	*x = Lab{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lab) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lab) ProtoMessage() {}
+
+func (x *Lab) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lab.ProtoReflect.Descriptor instead.
+func (*Lab) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Lab) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Lab) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Lab) GetMaxPriority() int32 {
+	if x != nil {
+		return x.MaxPriority
+	}
+	return 0
+}
+
+func (x *Lab) GetRunningBatches() uint32 {
+	if x != nil {
+		return x.RunningBatches
+	}
+	return 0
+}
+
+func (x *Lab) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+type SetLabRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From 1 to 1,000,000.
+	Weight *uint32 `protobuf:"varint,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	// At least 0.
+	MaxPriority   *int32 `protobuf:"varint,3,opt,name=max_priority,json=maxPriority,proto3,oneof" json:"max_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLabRequest) Reset() {
+	*x = SetLabRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLabRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLabRequest) ProtoMessage() {}
+
+func (x *SetLabRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLabRequest.ProtoReflect.Descriptor instead.
+func (*SetLabRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SetLabRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetLabRequest) GetWeight() uint32 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *SetLabRequest) GetMaxPriority() int32 {
+	if x != nil && x.MaxPriority != nil {
+		return *x.MaxPriority
+	}
+	return 0
+}
+
+type SetLabResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLabResponse) Reset() {
+	*x = SetLabResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLabResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLabResponse) ProtoMessage() {}
+
+func (x *SetLabResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLabResponse.ProtoReflect.Descriptor instead.
+func (*SetLabResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{35}
+}
+
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_operator_proto_rawDesc = "" +
@@ -2085,12 +2360,30 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"_suspendedB\x0e\n" +
 	"\f_max_workersB\b\n" +
 	"\x06_slots\"\x12\n" +
-	"\x10SetOwnerResponse*r\n" +
+	"\x10SetOwnerResponse\"%\n" +
+	"\x0fListLabsRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"U\n" +
+	"\x10ListLabsResponse\x12$\n" +
+	"\x04labs\x18\x01 \x03(\v2\x10.twinstep.v1.LabR\x04labs\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x93\x01\n" +
+	"\x03Lab\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\rR\x06weight\x12!\n" +
+	"\fmax_priority\x18\x03 \x01(\x05R\vmaxPriority\x12'\n" +
+	"\x0frunning_batches\x18\x04 \x01(\rR\x0erunningBatches\x12\x14\n" +
+	"\x05share\x18\x05 \x01(\x01R\x05share\"\x84\x01\n" +
+	"\rSetLabRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12&\n" +
+	"\fmax_priority\x18\x03 \x01(\x05H\x01R\vmaxPriority\x88\x01\x01B\t\n" +
+	"\a_weightB\x0f\n" +
+	"\r_max_priority\"\x10\n" +
+	"\x0eSetLabResponse*r\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\xd9\b\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\xe5\t\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
@@ -2108,7 +2401,9 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"ListOwners\x12\x1e.twinstep.v1.ListOwnersRequest\x1a\x1f.twinstep.v1.ListOwnersResponse\x12P\n" +
 	"\vListParties\x12\x1f.twinstep.v1.ListPartiesRequest\x1a .twinstep.v1.ListPartiesResponse\x12G\n" +
-	"\bSetOwner\x12\x1c.twinstep.v1.SetOwnerRequest\x1a\x1d.twinstep.v1.SetOwnerResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\bSetOwner\x12\x1c.twinstep.v1.SetOwnerRequest\x1a\x1d.twinstep.v1.SetOwnerResponse\x12G\n" +
+	"\bListLabs\x12\x1c.twinstep.v1.ListLabsRequest\x1a\x1d.twinstep.v1.ListLabsResponse\x12A\n" +
+	"\x06SetLab\x12\x1a.twinstep.v1.SetLabRequest\x1a\x1b.twinstep.v1.SetLabResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_operator_proto_rawDescOnce sync.Once
@@ -2123,7 +2418,7 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_twinstep_v1_operator_proto_goTypes = []any{
 	(NodeState)(0),                // 0: twinstep.v1.NodeState
 	(*GetNodeRequest)(nil),        // 1: twinstep.v1.GetNodeRequest
@@ -2157,59 +2452,69 @@ var file_twinstep_v1_operator_proto_goTypes = []any{
 	(*Party)(nil),                 // 29: twinstep.v1.Party
 	(*SetOwnerRequest)(nil),       // 30: twinstep.v1.SetOwnerRequest
 	(*SetOwnerResponse)(nil),      // 31: twinstep.v1.SetOwnerResponse
-	(Role)(0),                     // 32: twinstep.v1.Role
-	(*Token)(nil),                 // 33: twinstep.v1.Token
-	(*Batch)(nil),                 // 34: twinstep.v1.Batch
-	(*Worker)(nil),                // 35: twinstep.v1.Worker
-	(Action)(0),                   // 36: twinstep.v1.Action
-	(*Owner)(nil),                 // 37: twinstep.v1.Owner
+	(*ListLabsRequest)(nil),       // 32: twinstep.v1.ListLabsRequest
+	(*ListLabsResponse)(nil),      // 33: twinstep.v1.ListLabsResponse
+	(*Lab)(nil),                   // 34: twinstep.v1.Lab
+	(*SetLabRequest)(nil),         // 35: twinstep.v1.SetLabRequest
+	(*SetLabResponse)(nil),        // 36: twinstep.v1.SetLabResponse
+	(Role)(0),                     // 37: twinstep.v1.Role
+	(*Token)(nil),                 // 38: twinstep.v1.Token
+	(*Batch)(nil),                 // 39: twinstep.v1.Batch
+	(*Worker)(nil),                // 40: twinstep.v1.Worker
+	(Action)(0),                   // 41: twinstep.v1.Action
+	(*Owner)(nil),                 // 42: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	32, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	33, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
-	34, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
+	37, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	38, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	39, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
 	13, // 4: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	35, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	33, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	36, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
-	35, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
+	40, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	38, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	41, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
+	40, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
 	26, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
-	37, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	42, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
 	29, // 11: twinstep.v1.ListPartiesResponse.parties:type_name -> twinstep.v1.Party
-	1,  // 12: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
-	7,  // 13: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
-	3,  // 14: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
-	4,  // 15: twinstep.v1.OperatorService.EndBackup:input_type -> twinstep.v1.EndBackupRequest
-	9,  // 16: twinstep.v1.OperatorService.DropOutputs:input_type -> twinstep.v1.DropOutputsRequest
-	11, // 17: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
-	14, // 18: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
-	16, // 19: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
-	18, // 20: twinstep.v1.OperatorService.Readmit:input_type -> twinstep.v1.ReadmitRequest
-	20, // 21: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
-	22, // 22: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
-	24, // 23: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
-	27, // 24: twinstep.v1.OperatorService.ListParties:input_type -> twinstep.v1.ListPartiesRequest
-	30, // 25: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
-	2,  // 26: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	8,  // 27: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	6,  // 28: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
-	5,  // 29: twinstep.v1.OperatorService.EndBackup:output_type -> twinstep.v1.EndBackupResponse
-	10, // 30: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
-	12, // 31: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	15, // 32: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
-	17, // 33: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	19, // 34: twinstep.v1.OperatorService.Readmit:output_type -> twinstep.v1.ReadmitResponse
-	21, // 35: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
-	23, // 36: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
-	25, // 37: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
-	28, // 38: twinstep.v1.OperatorService.ListParties:output_type -> twinstep.v1.ListPartiesResponse
-	31, // 39: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
-	26, // [26:40] is the sub-list for method output_type
-	12, // [12:26] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	34, // 12: twinstep.v1.ListLabsResponse.labs:type_name -> twinstep.v1.Lab
+	1,  // 13: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
+	7,  // 14: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
+	3,  // 15: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
+	4,  // 16: twinstep.v1.OperatorService.EndBackup:input_type -> twinstep.v1.EndBackupRequest
+	9,  // 17: twinstep.v1.OperatorService.DropOutputs:input_type -> twinstep.v1.DropOutputsRequest
+	11, // 18: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
+	14, // 19: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
+	16, // 20: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
+	18, // 21: twinstep.v1.OperatorService.Readmit:input_type -> twinstep.v1.ReadmitRequest
+	20, // 22: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
+	22, // 23: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
+	24, // 24: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	27, // 25: twinstep.v1.OperatorService.ListParties:input_type -> twinstep.v1.ListPartiesRequest
+	30, // 26: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	32, // 27: twinstep.v1.OperatorService.ListLabs:input_type -> twinstep.v1.ListLabsRequest
+	35, // 28: twinstep.v1.OperatorService.SetLab:input_type -> twinstep.v1.SetLabRequest
+	2,  // 29: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	8,  // 30: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	6,  // 31: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
+	5,  // 32: twinstep.v1.OperatorService.EndBackup:output_type -> twinstep.v1.EndBackupResponse
+	10, // 33: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
+	12, // 34: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	15, // 35: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	17, // 36: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	19, // 37: twinstep.v1.OperatorService.Readmit:output_type -> twinstep.v1.ReadmitResponse
+	21, // 38: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
+	23, // 39: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
+	25, // 40: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	28, // 41: twinstep.v1.OperatorService.ListParties:output_type -> twinstep.v1.ListPartiesResponse
+	31, // 42: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	33, // 43: twinstep.v1.OperatorService.ListLabs:output_type -> twinstep.v1.ListLabsResponse
+	36, // 44: twinstep.v1.OperatorService.SetLab:output_type -> twinstep.v1.SetLabResponse
+	29, // [29:45] is the sub-list for method output_type
+	13, // [13:29] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_operator_proto_init() }
@@ -2228,13 +2533,14 @@ func file_twinstep_v1_operator_proto_init() {
 		(*RemoveWorkersRequest_Owner)(nil),
 	}
 	file_twinstep_v1_operator_proto_msgTypes[29].OneofWrappers = []any{}
+	file_twinstep_v1_operator_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

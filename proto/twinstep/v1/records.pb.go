@@ -695,7 +695,7 @@ func (x *Batch) GetLegs() uint32 {
 
 type BatchOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A batch gets work only when those of higher priority can use no more.
+	// A batch gets work only when its lab's batches of higher priority can use no more. Lab.max_priority says how far it counts against other labs.
 	Priority int32 `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Jobs with no outcome this long after submission end as unresolved. Time
 	// without a leader does not count.

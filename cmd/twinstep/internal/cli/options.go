@@ -22,7 +22,7 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 	// Gains a batch that ends in time, even if a program never exits. It is off because it gives up jobs that would have been accepted. Turn
 	// it on if late results are of no use. The gain was not measured. See journal/batch-deadlines.md.
 	flags.DurationVar(&deadline, "deadline", 0, "end the jobs that are left after this long as unresolved")
-	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of batches with a lower `NUMBER`")
+	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of your lab's batches with a lower `NUMBER`")
 	// Gains a check on two colluders who hold both attempts. By calculation, at 0.01 a hundred wrong results all escape with a chance of 37%,
 	// and at 1 none does (docs/threat-model.md); that was not measured. It is off because each such job costs a third run, on the lab's own
 	// machines. Turn it on if owners may collude. It has no journal entry of its own; journal/draw.md has what protects a batch without it.

@@ -8,7 +8,7 @@ import { alarms, banner } from "./pages/alarms.js";
 import { batch, batches } from "./pages/batches.js";
 import { coordinators, health } from "./pages/coordinators.js";
 import { dispute } from "./pages/dispute.js";
-import { fleet, owner, parties, worker } from "./pages/fleet.js";
+import { fleet, labs, owner, parties, worker } from "./pages/fleet.js";
 import { job } from "./pages/job.js";
 import { loggedOut, login } from "./pages/login.js";
 import { verdicts } from "./pages/verdicts.js";
@@ -18,7 +18,7 @@ import { sentence } from "./words.js";
 const sections = {
   batches: { batches, batch, job },
   verdicts: { verdicts, dispute, alarms },
-  fleet: { fleet, owner, parties, worker },
+  fleet: { fleet, labs, owner, parties, worker },
   coordinators: { coordinators },
 };
 

@@ -336,6 +336,10 @@ test("the fleet leads from an owner to the worker to pull, and to a job's timeli
   await see("cheap-cycles");
   await inspect("parties");
   await visit("fleet");
+  await follow("Labs and shares");
+  await titled("Labs");
+  await inspect("labs");
+  await visit("fleet");
   await follow("cheap-cycles");
   await titled("cheap-cycles");
   await inspect("owner");

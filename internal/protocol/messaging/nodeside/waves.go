@@ -148,9 +148,8 @@ func (v *Waves) Advance(l *ledger.Ledger, store ledger.Reader, now time.Time) (w
 	_, demand := v.state()
 	demand = demand.Refreshed(l, store)
 	batches := slices.DeleteFunc(l.Batches(), func(b *ledger.Batch) bool { return !b.NeedsStaging() })
-	slices.SortStableFunc(batches, func(a, b *ledger.Batch) int {
-		return cmp.Or(cmp.Compare(min(len(a.Paused), 1), min(len(b.Paused), 1)), cmp.Compare(b.Options.GetPriority(), a.Options.GetPriority()))
-	})
+	l.SortInTurn(batches)
+	slices.SortStableFunc(batches, func(a, b *ledger.Batch) int { return cmp.Compare(min(len(a.Paused), 1), min(len(b.Paused), 1)) })
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	var order []uint32

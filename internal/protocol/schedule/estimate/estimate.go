@@ -8,6 +8,7 @@ package estimate
 import (
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/view"
 )
 
@@ -34,6 +35,7 @@ type State struct {
 	Queues   map[uint32]*Queue // by batch
 	Unstaged map[uint32]int64  // when each half-made submission was last added to
 	Line     line
+	Labs     shares
 	Replays  Lane          // jobs that wait for a trusted worker
 	Ahead    time.Duration // the work to keep queued for each slot, in this plan
 	queued   int           // attempts granted and not committed
@@ -73,6 +75,6 @@ func New(l view.Ledger, clockMs int64, firstGrant uint64, timeouts Timeouts) Sta
 		Ledger: l, Timeouts: timeouts, firstGrant: firstGrant, Epoch: Milliseconds(clockMs), SweptAt: -time.Hour,
 		Owners: map[string]*Owner{}, Parties: map[string]*Party{}, NodeHeard: map[uint32]time.Duration{},
 		Jobs: map[view.Key]*Job{}, Queues: map[uint32]*Queue{}, Unstaged: map[uint32]int64{}, Replays: Lane{Kind: ForReplay},
-		Ahead: Lead, TypicalRun: Lead, MeanRun: Lead, guesses: map[pastime]float64{},
+		Labs: shares{byName: map[labs.Lab]*Lab{}}, Ahead: Lead, TypicalRun: Lead, MeanRun: Lead, guesses: map[pastime]float64{},
 	}
 }

@@ -10,7 +10,7 @@ type pastime struct {
 }
 
 func (t *Timing) pastime() pastime {
-	return pastime{labs.Of(t.Queue.Batch.Name), string(t.Job.Spec.Program), t.Job.RunMs > 0}
+	return pastime{t.Queue.Lab.Name, string(t.Job.Spec.Program), t.Job.RunMs > 0}
 }
 
 // guess gives a small batch's timing the pace of its lab's last batch of that program, while the batches are many.

@@ -74,6 +74,7 @@ type Attempt struct {
 	// When it was granted or asked its question, and when it last advanced.
 	Began, Since time.Duration
 	queuedFor    time.Duration // the most that it can have waited for a slot
+	expectedCost time.Duration // in slot time, when it was granted
 	Left         time.Duration // of its run, at the last refresh
 	Congestion   time.Duration // the most that it has been allowed for a slow fleet
 	HeldUpSince  time.Duration

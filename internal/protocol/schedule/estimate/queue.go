@@ -12,12 +12,13 @@ import (
 // the ledger, and the open ones that lack a run.
 type Queue struct {
 	Batch    *view.Batch
+	Lab      *Lab
 	Open     map[uint32]*Job // by index
 	Timings  []*Timing
 	Closed   bool          // its batch is no longer live
 	BornAt   time.Duration // on a clock that counts the leader's own pauses too
 	OpenedAt time.Duration
-	Service  time.Duration // its place in fair queueing
+	Service  time.Duration // its place in its lab's fair queueing
 
 	// The time of its latest grant, and the typical run time of that job.
 	GrantedAt, Run time.Duration
@@ -83,7 +84,7 @@ type Debt struct {
 }
 
 func (s *State) NewQueue(b view.Batch) *Queue {
-	return &Queue{Batch: &b, OpenedAt: s.Now, GrantedAt: s.Now, Run: Lead, Open: map[uint32]*Job{}, Owed: map[string]*Owed{}, Offers: map[uint32]*Worker{}}
+	return &Queue{Batch: &b, Lab: s.labOf(b.Name), OpenedAt: s.Now, GrantedAt: s.Now, Run: Lead, Open: map[uint32]*Job{}, Owed: map[string]*Owed{}, Offers: map[uint32]*Worker{}}
 }
 
 // Unfile is for a draw that is no longer among its party's debts, or no longer counts there.
@@ -104,14 +105,6 @@ func (q *Queue) OwedBy(party string) int {
 func (q *Queue) Tidy(o *Owed) {
 	o.Debts = slices.DeleteFunc(o.Debts, func(d Debt) bool { return !d.Owed })
 }
-
-func (q *Queue) Priority() int32 { return q.Batch.Priority }
-
-// Outranks reports whether a batch goes first by its priority.
-func (q *Queue) Outranks(other *Queue) bool { return q.Priority() > other.Priority() }
-
-// OutranksSome reports whether it does so over any batch that is running.
-func (s *State) OutranksSome(q *Queue) bool { return q.Priority() > s.Line.LowPriority }
 
 func (q *Queue) Unstarted() int {
 	if !q.Batch.Starting {
@@ -196,22 +189,20 @@ type line struct {
 	Undrawn []*Queue // those that may have jobs to draw
 	Left    []*Queue // the front, in this plan
 
-	MadeAt      time.Duration
-	Many        bool // there are too many for the front
-	ManyYoung   bool // and so many are young that none can go ahead for that
-	PassedOver  bool // since it was made, an idle worker has found nothing in the front
-	BehindWork  time.Duration
-	TopPriority int32 // of the running batches
-	LowPriority int32
+	MadeAt     time.Duration
+	Many       bool // there are too many for the front
+	ManyYoung  bool // and so many are young that none can go ahead for that
+	PassedOver bool // since it was made, an idle worker has found nothing in the front
+	BehindWork time.Duration
 	// Jobs of all batches.
 	Unended, Unstarted int
 }
 
-func (s *State) IsUrgent(q *Queue) bool { return q.Priority() > s.Line.LowPriority || s.IsYoung(q) }
+func (s *State) IsUrgent(q *Queue) bool { return s.passesQueues(q) || s.IsYoung(q) }
 
 // IsYoung reports whether a batch goes ahead of its equals for being new, so that a small one need not wait behind the night.
 func (s *State) IsYoung(q *Queue) bool {
-	return s.IsNew(q) && (!s.Line.ManyYoung || q.Priority() > s.Line.LowPriority)
+	return s.IsNew(q) && (!s.Line.ManyYoung || s.passesQueues(q))
 }
 
 // IsNew reports whether a batch has yet to start a job for each slot.

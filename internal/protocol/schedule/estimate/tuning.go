@@ -108,6 +108,9 @@ const (
 	hurriedShare, leastHurriedRuns = 0.01, 16
 )
 
+// A lab that cannot use its turns may later make up for its share of this many runs on every slot.
+const wavesOfCredit = 2
+
 // Overtaking.
 const (
 	// A batch is small beside a run that takes this many times as long as all of the batch would.

@@ -132,6 +132,7 @@ func (s *State) updateAttempt(a *Attempt) {
 	s.Stir(w.Party)
 	if s.MarkStale(w); !a.held {
 		a.held, a.Timing, a.Began, a.Since, a.queuedFor, a.settled = true, s.Timing(a.Job), s.Now, s.Now, 2*Lead, a.FoundWrong()
+		a.expectedCost = Scale(a.Timing.Run(a.Job), Cores(a.Job))
 		a.Download.Staged = a.Id >= s.firstGrant && slices.Contains(w.Capacity.GetStaged(), a.Job.Batch)
 		if a.Id < s.firstGrant && a.Granted() {
 			a.Began = s.At(a.SinceMs)
@@ -140,6 +141,7 @@ func (s *State) updateAttempt(a *Attempt) {
 		w.Attempts = slices.Insert(w.Attempts, at, a)
 	}
 	if a.WeighedTo = 0; a.Committed && !a.timed {
+		s.chargeInFull(a)
 		if a.timed, w.finished, w.AdvancedAt = true, true, s.Now; !a.Failed && a.Finishes == 0 {
 			p := w.Pace(a.Timing)
 			if a.executable && !a.Inherits {

@@ -34,7 +34,9 @@ func (s Status) Waits() map[string]string {
 	if s.Line.Many {
 		due = s.dueForWaits(queues)
 	}
-	slices.SortStableFunc(due, func(a, b *estimate.Queue) int { return cmp.Compare(b.Priority(), a.Priority()) })
+	slices.SortStableFunc(due, func(a, b *estimate.Queue) int {
+		return cmp.Or(cmp.Compare(b.Batch.Rank, a.Batch.Rank), cmp.Compare(b.Batch.Priority, a.Batch.Priority))
+	})
 	var ahead *estimate.Queue // the first that can use every worker it is offered
 	for _, q := range due {
 		reason, moves := s.waitOf(q, ahead)
@@ -73,7 +75,7 @@ func (s Status) waitOf(q, ahead *estimate.Queue) (reason string, isAhead bool) {
 	next := s.nextJobs(q)
 	if len(next) > 0 {
 		reason = s.commonObstacle(q, next)
-		if reason == "" && ahead != nil && ahead.Priority() > q.Priority() {
+		if reason == "" && ahead != nil && ahead.Outranks(q) {
 			reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.Batch.Name, ahead.Batch.Name))
 		}
 		if reason == "" {

@@ -219,7 +219,7 @@ func (s *Supervisor) unstick(w *estimate.Worker) {
 // outranked reports whether an attempt gives way to a higher priority, for as long as that takes.
 func (s *Supervisor) outranked(a *estimate.Attempt) bool {
 	q := a.Job.LiveQueue()
-	return q != nil && q.Priority() < s.Line.TopPriority
+	return q != nil && s.IsOutranked(q)
 }
 
 // deserted reports whether a run's worker has gone, at a time when its batch has nothing

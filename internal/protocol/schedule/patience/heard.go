@@ -72,7 +72,7 @@ func (s *Supervisor) outOfPatienceWith(job *estimate.Job, debts ...view.Debt) bo
 			return s.Now-s.At(job.Draws[d.Draw].SinceMs) > grace
 		case d.Draw >= 0:
 			p := s.Party(d.Party)
-			if q.Priority() < s.Line.TopPriority && slices.ContainsFunc(p.Workers, func(w *estimate.Worker) bool { return w.Urgent > 0 }) {
+			if s.IsOutranked(q) && slices.ContainsFunc(p.Workers, func(w *estimate.Worker) bool { return w.Urgent > 0 }) {
 				p.ExcusedUntil = s.Now + estimate.AbsentAfter
 			}
 			// A wrong estimate of a batch's runs makes many draws lapse together, and an honest party has to work through them.

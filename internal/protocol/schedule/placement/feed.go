@@ -108,21 +108,23 @@ func (s *Scheduler) serve(queues []*estimate.Queue, w *estimate.Worker) bool {
 		if s.pressing(o) && s.Wants(w, s.Young) && s.grantOwed(o.Queue, w, s.Young) {
 			return true
 		}
-		// A batch that has left the front is ahead of its equals there.
-		if q := o.Queue; !q.InFront && (len(queues) == 0 || q.Priority() >= queues[0].Priority()) && s.Wants(w, s.IsYoung(q)) && s.grantOwed(q, w, s.IsUrgent(q)) {
+		// A batch that has left the front is ahead of its equals there, and no check waits for its lab's turn.
+		q := o.Queue
+		goesFirst := len(queues) == 0 && !q.InFront || len(queues) > 0 && (!q.InFront || q.Lab != queues[0].Lab) && !queues[0].Outranks(q)
+		if goesFirst && s.Wants(w, s.IsYoung(q)) && s.grantOwed(q, w, s.IsUrgent(q)) {
 			return true
 		}
 	}
-	keptFor := int32(math.MinInt32)
+	var keptFor []*estimate.Queue
 	for i, q := range queues {
-		mayStart := q.Priority() >= keptFor
-		if q.Priority() > max(keptFor, queues[len(queues)-1].Priority()) && s.holdsBackLower(q, w) {
-			keptFor = q.Priority()
+		mayStart := !slices.ContainsFunc(keptFor, func(other *estimate.Queue) bool { return other.Outranks(q) })
+		if mayStart && s.OutranksSome(q) && slices.ContainsFunc(queues[i+1:], q.Outranks) && s.holdsBackLower(q, w) {
+			keptFor = append(keptFor, q)
 		}
+		mayStart = mayStart && (!s.SeveralLabs() || s.Wants(w, false) || s.Wants(w, s.IsYoung(q)) && !s.IsAhead(q.Lab))
 		if s.Wants(w, s.IsYoung(q)) && (mayStart && s.grantFrom(q, w) || !mayStart && s.grantOwed(q, w, false)) {
-			for s.moveUp(queues, i); i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
-				queues[i], queues[i+1] = queues[i+1], queues[i]
-			}
+			s.moveUp(queues, i)
+			s.restoreOrder(queues, i)
 			return true
 		}
 	}

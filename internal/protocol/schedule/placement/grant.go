@@ -124,9 +124,8 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 		run = estimate.Lead
 	}
 	s.Count(w, job, w.Load(t, job), run, urgent, false)
-	if !w.Trusted { // start-time fair queueing: a batch saves up no credit while it is idle
-		s.virtual = max(s.virtual, q.Service)
-		q.Service = s.virtual + estimate.Scale(t.Run(job), estimate.Cores(job))
+	if !w.Trusted {
+		s.Charge(q, job, grant.Overtakes != 0)
 	}
 }
 

@@ -18,7 +18,7 @@ func (s *Scheduler) grantToHeir(w *estimate.Worker) bool {
 			s.Replays.Drop(job)
 			job.Queue.Undrawn.Drop(job)
 			w.Party.InheritedAt = s.Now
-			s.grant(job.Queue, job, w, job.Queue.Priority() >= s.Line.TopPriority, 0) // with the shortest deadline, or a staller would have a long one twice
+			s.grant(job.Queue, job, w, !s.IsOutranked(job.Queue), 0) // with the shortest deadline, or a staller would have a long one twice
 			return true
 		}
 	}

@@ -21,7 +21,7 @@ type kin struct {
 // A likeness is all that a ranking depends on, but for the job's size.
 type likeness struct {
 	program                  string
-	priority                 int32
+	rank                     int32
 	drawShare                float64
 	urgent, bothAtOnce, legs bool
 	length                   int    // to within a factor of four
@@ -45,7 +45,7 @@ func (s *Scheduler) kinOf(t *estimate.Timing) *kin {
 	k, b := &kin{}, t.Queue.Batch
 	if s.Line.Many {
 		like := likeness{
-			program: string(t.Job.Spec.Program), priority: b.Priority, drawShare: b.DrawShare,
+			program: string(t.Job.Spec.Program), rank: b.Rank, drawShare: b.DrawShare,
 			urgent: s.IsUrgent(t.Queue), bothAtOnce: b.BothAtOnce, legs: b.Legs, length: bits.Len64(uint64(t.Run(t.Job))) / 2,
 		}
 		if b.NeedsStaging {

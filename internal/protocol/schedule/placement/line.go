@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -33,12 +32,10 @@ func (s *Scheduler) lineUp(wallMs int64) {
 	}
 	s.openQueues(wallMs)
 	l.MadeAt, l.PassedOver, l.Many = s.Now, false, len(l.Live) > FewBatches
-	l.TopPriority, l.LowPriority, l.Unended, l.Unstarted = math.MinInt32, math.MaxInt32, 0, 0
+	s.LineUpLabs(l.Live)
+	l.Unended, l.Unstarted = 0, 0
 	for _, q := range l.Live {
 		b := q.Batch
-		if b.Running {
-			l.TopPriority, l.LowPriority = max(l.TopPriority, q.Priority()), min(l.LowPriority, q.Priority())
-		}
 		l.Unstarted += q.Unstarted()
 		l.Unended += q.Unstarted() + max(0, int(b.Started)-int(b.Ended))
 	}
@@ -64,6 +61,7 @@ func (s *Scheduler) chooseFront() {
 		q        *estimate.Queue
 		priority int32
 		service  time.Duration
+		turn     int // among its lab's
 	}
 	l, young := &s.Line, 0
 	places := make([]place, 0, len(l.Live))
@@ -74,7 +72,7 @@ func (s *Scheduler) chooseFront() {
 		if !q.HasFirstRuns() {
 			continue
 		}
-		p := place{q, q.Priority(), q.Service}
+		p := place{q: q, priority: q.Batch.Priority, service: q.Service}
 		if s.IsNew(q) { // oldest first, so that few are under way at once
 			p.service, young = -1, young+1
 		}
@@ -84,6 +82,19 @@ func (s *Scheduler) chooseFront() {
 	slices.SortStableFunc(places, func(a, b place) int {
 		return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.service, b.service))
 	})
+	if s.SeveralLabs() { // each has batches in the front, however many the others have
+		turns := map[*estimate.Lab]int{}
+		for i, p := range places {
+			places[i].turn = turns[p.q.Lab]
+			turns[p.q.Lab]++
+		}
+		slices.SortFunc(places, func(a, b place) int {
+			if a.q.Batch.Rank == b.q.Batch.Rank && a.turn != b.turn {
+				return a.turn - b.turn
+			}
+			return estimate.CompareLabs(a.q, b.q)
+		})
+	}
 	slices.SortStableFunc(places[min(len(places), FewBatches/2):], func(a, b place) int { return cmp.Compare(a.q.PassedOverAt, b.q.PassedOverAt) })
 	for i, p := range places {
 		if i < FewBatches {
@@ -94,13 +105,19 @@ func (s *Scheduler) chooseFront() {
 	}
 }
 
-// moveUp gives the place of a batch that has no more first runs to the next in line.
+// moveUp gives the place of a batch that has no more first runs to the next in line, or to its lab's next if that is about as far on.
 func (s *Scheduler) moveUp(front []*estimate.Queue, i int) {
 	l := &s.Line
 	if len(l.Behind) == 0 || front[i].HasFirstRuns() {
 		return
 	}
-	gone, next := front[i], l.Behind[0]
+	gone := front[i]
+	if own := slices.IndexFunc(l.Behind[:min(len(l.Behind), estimate.MaxSearch)], func(q *estimate.Queue) bool { return q.Lab == gone.Lab }); own > 0 && !l.Behind[0].Outranks(l.Behind[own]) {
+		next := l.Behind[own]
+		copy(l.Behind[1:], l.Behind[:own])
+		l.Behind[0] = next
+	}
+	next := l.Behind[0]
 	l.Front[slices.Index(l.Front, gone)], front[i], l.Behind, l.Left = next, next, l.Behind[1:], append(l.Left, gone)
 	gone.InFront, next.InFront, next.Urgent = false, true, s.IsUrgent(next)
 }
@@ -147,7 +164,21 @@ func (s *Scheduler) compare(a, b *estimate.Queue) int {
 		}
 		return 1
 	}
-	return cmp.Or(cmp.Compare(b.Priority(), a.Priority()), cmp.Compare(age(a), age(b)), cmp.Compare(a.Service, b.Service))
+	if byLab := estimate.CompareLabs(a, b); byLab != 0 {
+		return byLab
+	}
+	return cmp.Or(cmp.Compare(b.Batch.Priority, a.Batch.Priority), cmp.Compare(age(a), age(b)), cmp.Compare(a.Service, b.Service))
+}
+
+// restoreOrder follows a grant to the batch in place i. Its lab's other batches may have to move back with it.
+func (s *Scheduler) restoreOrder(queues []*estimate.Queue, i int) {
+	if s.SeveralLabs() {
+		slices.SortStableFunc(queues, s.compare)
+		return
+	}
+	for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
+		queues[i], queues[i+1] = queues[i+1], queues[i]
+	}
 }
 
 // owing returns the first few urgent batches whose runs a party owes, and the first few others. The oldest debts come first.

@@ -16,6 +16,7 @@ import (
 // overtake plans those runs.
 func (s *Scheduler) overtake(queues []*estimate.Queue) {
 	s.Overtaking = slices.DeleteFunc(s.Overtaking, func(a *estimate.Attempt) bool { return !a.Held || !a.Granted() })
+	held := map[*estimate.Lab]int{}
 	for _, q := range queues {
 		if !q.MayOvertake || s.Now < q.OvertakesAt {
 			continue
@@ -27,11 +28,13 @@ func (s *Scheduler) overtake(queues []*estimate.Queue) {
 			}
 		}
 		if q.HasFirstRuns() {
-			held := s.overtakingSlots(q)
+			if _, counted := held[q.Lab]; !counted {
+				held[q.Lab] = s.overtakingSlots(q)
+			}
 			s.overtakeOn(s.Active, s.nextFirstRun(q), func(w *estimate.Worker) bool {
-				granted := !w.Trusted && held < s.mostToOvertake(q) && s.grantFirst(q, w)
+				granted := !w.Trusted && held[q.Lab] < s.mostToOvertake(q) && (s.MayBorrow(q.Lab) || q.Batch.Rank > s.way.Job.Queue.Batch.Rank) && s.grantFirst(q, w)
 				if granted {
-					held += w.Width(q.Timings[0].Job)
+					held[q.Lab] += w.Width(q.Timings[0].Job)
 				}
 				return granted
 			})
@@ -104,10 +107,10 @@ func (s *Scheduler) overtakeOn(workers []*estimate.Worker, job *estimate.Job, gr
 	s.way = estimate.Way{}
 }
 
-// overtakingSlots counts those that a batch's first runs have taken from others.
+// overtakingSlots counts those that the first runs of a batch's lab have taken from others.
 func (s *Scheduler) overtakingSlots(q *estimate.Queue) (slots int) {
 	for _, a := range s.Overtaking {
-		if a.Job.Queue == q && a == a.Job.Attempts[0] {
+		if a.Job.Queue.Lab == q.Lab && a == a.Job.Attempts[0] {
 			slots += a.Worker.Width(a.Job)
 		}
 	}
@@ -116,9 +119,11 @@ func (s *Scheduler) overtakingSlots(q *estimate.Queue) (slots int) {
 
 // mostToOvertake returns how many that may be, if one more is taken from the run that is to make way.
 func (s *Scheduler) mostToOvertake(q *estimate.Queue) int {
-	share := 0.5
-	if q.Outranks(s.way.Job.Queue) {
+	share, other := 0.5, s.way.Job.Queue
+	if q.Outranks(other) {
 		share = 1
+	} else if other.Lab != q.Lab {
+		share = q.Lab.Weight / max(s.Labs.Weight, q.Lab.Weight)
 	}
 	if t := q.Timings[0]; !t.KnowsLength() && t.Job.RunMs == 0 && q.Batch.Ended == 0 { // its jobs may be far longer than the trial
 		share /= 4

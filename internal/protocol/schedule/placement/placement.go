@@ -19,7 +19,6 @@ type Scheduler struct {
 	overdue   time.Duration // by which plans have lately been over MaxTick apart
 	unhurried time.Duration // a delay that matters to no batch
 	held      int           // attempts that workers held, at the last sweep
-	virtual   time.Duration // the clock of fair queueing
 	// When it last had suspicion fade, and looked for a backlog of recalls, and for recalls that were given up.
 	fadedAt, recalledAt, reviewedAt time.Duration
 	// When someone was last found waiting for the log, and the time between commits that they can afford.

@@ -55,7 +55,7 @@ func (s *Scheduler) waitingJobs(q *estimate.Queue) (jobs []*estimate.Job) {
 	}
 	if q.MayStart() {
 		ahead := 0
-		if q.Priority() > s.Line.LowPriority { // it is to have the whole fleet
+		if s.OutranksSome(q) { // it is to have the whole fleet
 			ahead = s.Rand.IntN(min(q.Unstarted(), max(len(s.Active), 1)))
 		}
 		jobs = append(jobs, s.Unstarted(q, q.Batch.Started+uint32(ahead)))
@@ -84,7 +84,7 @@ func (s *Scheduler) reserveFor(q *estimate.Queue, job *estimate.Job) {
 		if other == nil || other == q {
 			return false
 		}
-		return s.Stranded(a.Job) || other.Priority() < q.Priority() || other.Priority() == q.Priority() && overdue && !size.Within(resources.SizeOf(a.Job.Spec))
+		return s.Stranded(a.Job) || q.Outranks(other) || !other.Outranks(q) && overdue && !size.Within(resources.SizeOf(a.Job.Spec))
 	}
 	for _, p := range s.AllParties {
 		var best *estimate.Worker
@@ -99,7 +99,7 @@ func (s *Scheduler) reserveFor(q *estimate.Queue, job *estimate.Job) {
 				break
 			}
 			// A check comes before a first run, since it frees a trace.
-			free := r == nil || r.Queue.Priority() < q.Priority() || r.Queue.Priority() == q.Priority() && len(r.Job.Attempts) == 0 && len(job.Attempts) > 0
+			free := r == nil || q.Outranks(r.Queue) || !r.Queue.Outranks(q) && len(r.Job.Attempts) == 0 && len(job.Attempts) > 0
 			if free && (takes || !admitted) && !s.HasRoom(w, job) && (best == nil || s.clearsSooner(w, best, job)) && slices.ContainsFunc(w.Attempts, inTheWay) {
 				best = w
 			}
@@ -178,7 +178,7 @@ func (s *Scheduler) stillReserves(w *estimate.Worker) bool {
 // CrowdsOut reports whether a job would take the room that w keeps for another batch.
 func (s *Scheduler) CrowdsOut(q *estimate.Queue, w *estimate.Worker, job *estimate.Job) bool {
 	r := w.Reservation
-	return r != nil && r.Queue != q && r.Queue.Priority() >= q.Priority() &&
+	return r != nil && r.Queue != q && !q.Outranks(r.Queue) &&
 		!w.Used.Plus(resources.ToRun(job.Spec, w.Capacity)).Plus(s.toReserve(w, r.Job)).Within(w.Capacity)
 }
 

@@ -72,6 +72,11 @@ const (
 	// OperatorServiceSetOwnerProcedure is the fully-qualified name of the OperatorService's SetOwner
 	// RPC.
 	OperatorServiceSetOwnerProcedure = "/twinstep.v1.OperatorService/SetOwner"
+	// OperatorServiceListLabsProcedure is the fully-qualified name of the OperatorService's ListLabs
+	// RPC.
+	OperatorServiceListLabsProcedure = "/twinstep.v1.OperatorService/ListLabs"
+	// OperatorServiceSetLabProcedure is the fully-qualified name of the OperatorService's SetLab RPC.
+	OperatorServiceSetLabProcedure = "/twinstep.v1.OperatorService/SetLab"
 )
 
 // OperatorServiceClient is a client for the twinstep.v1.OperatorService service.
@@ -106,6 +111,10 @@ type OperatorServiceClient interface {
 	// ListParties leaves out the parties that have no owner and are not invited.
 	ListParties(context.Context, *v1.ListPartiesRequest) (*v1.ListPartiesResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
+	// ListLabs lists those that have a token, a live batch or a setting. A lab's token sees only its own.
+	ListLabs(context.Context, *v1.ListLabsRequest) (*v1.ListLabsResponse, error)
+	// SetLab changes the fields that are set, for the lab's running batches too.
+	SetLab(context.Context, *v1.SetLabRequest) (*v1.SetLabResponse, error)
 }
 
 // NewOperatorServiceClient constructs a client for the twinstep.v1.OperatorService service. By
@@ -203,6 +212,18 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("SetOwner")),
 			connect.WithClientOptions(opts...),
 		),
+		listLabs: connect.NewClient[v1.ListLabsRequest, v1.ListLabsResponse](
+			httpClient,
+			baseURL+OperatorServiceListLabsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListLabs")),
+			connect.WithClientOptions(opts...),
+		),
+		setLab: connect.NewClient[v1.SetLabRequest, v1.SetLabResponse](
+			httpClient,
+			baseURL+OperatorServiceSetLabProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("SetLab")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -222,6 +243,8 @@ type operatorServiceClient struct {
 	listOwners    *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
 	listParties   *connect.Client[v1.ListPartiesRequest, v1.ListPartiesResponse]
 	setOwner      *connect.Client[v1.SetOwnerRequest, v1.SetOwnerResponse]
+	listLabs      *connect.Client[v1.ListLabsRequest, v1.ListLabsResponse]
+	setLab        *connect.Client[v1.SetLabRequest, v1.SetLabResponse]
 }
 
 // GetNode calls twinstep.v1.OperatorService.GetNode.
@@ -346,6 +369,24 @@ func (c *operatorServiceClient) SetOwner(ctx context.Context, req *v1.SetOwnerRe
 	return nil, err
 }
 
+// ListLabs calls twinstep.v1.OperatorService.ListLabs.
+func (c *operatorServiceClient) ListLabs(ctx context.Context, req *v1.ListLabsRequest) (*v1.ListLabsResponse, error) {
+	response, err := c.listLabs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetLab calls twinstep.v1.OperatorService.SetLab.
+func (c *operatorServiceClient) SetLab(ctx context.Context, req *v1.SetLabRequest) (*v1.SetLabResponse, error) {
+	response, err := c.setLab.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // OperatorServiceHandler is an implementation of the twinstep.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// GetNode is the answering node's own view of itself. It needs no leader.
@@ -378,6 +419,10 @@ type OperatorServiceHandler interface {
 	// ListParties leaves out the parties that have no owner and are not invited.
 	ListParties(context.Context, *v1.ListPartiesRequest) (*v1.ListPartiesResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
+	// ListLabs lists those that have a token, a live batch or a setting. A lab's token sees only its own.
+	ListLabs(context.Context, *v1.ListLabsRequest) (*v1.ListLabsResponse, error)
+	// SetLab changes the fields that are set, for the lab's running batches too.
+	SetLab(context.Context, *v1.SetLabRequest) (*v1.SetLabResponse, error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -471,6 +516,18 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("SetOwner")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceListLabsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListLabsProcedure,
+		svc.ListLabs,
+		connect.WithSchema(operatorServiceMethods.ByName("ListLabs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceSetLabHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceSetLabProcedure,
+		svc.SetLab,
+		connect.WithSchema(operatorServiceMethods.ByName("SetLab")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceGetNodeProcedure:
@@ -501,6 +558,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceListPartiesHandler.ServeHTTP(w, r)
 		case OperatorServiceSetOwnerProcedure:
 			operatorServiceSetOwnerHandler.ServeHTTP(w, r)
+		case OperatorServiceListLabsProcedure:
+			operatorServiceListLabsHandler.ServeHTTP(w, r)
+		case OperatorServiceSetLabProcedure:
+			operatorServiceSetLabHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -564,4 +625,12 @@ func (UnimplementedOperatorServiceHandler) ListParties(context.Context, *v1.List
 
 func (UnimplementedOperatorServiceHandler) SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.SetOwner is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListLabs(context.Context, *v1.ListLabsRequest) (*v1.ListLabsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.ListLabs is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) SetLab(context.Context, *v1.SetLabRequest) (*v1.SetLabResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.SetLab is not implemented"))
 }

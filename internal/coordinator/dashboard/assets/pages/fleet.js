@@ -78,7 +78,7 @@ const flags = (owner) => [
 export async function fleet(query) {
   const [found, matches, waits, slots] = await Promise.all([get("owners", query), (query.find || query.list) && get("workers", query), get("waits"), get("slots", { zone: zone() })]);
   return [
-    heading([], "Fleet", link("parties", {}, "Parties and weights")),
+    heading([], "Fleet", h("span", link("labs", {}, "Labs and shares"), " · ", link("parties", {}, "Parties and weights"))),
     h("", slots.notices?.map((text) => notice("warn", "", text))),
     summary(found.total),
     slots.fleet.slots.length > 0 && load(slots.fleet.slots.at(-1), Object.values(waits.trustedHoursOwed).reduce((sum, hours) => sum + 3_600_000 * hours, 0)),
@@ -113,6 +113,22 @@ export async function parties(query) {
         ["Share", (party) => `${(100 * party.share).toFixed(1)}%`, ".number"],
       ], ["There are no parties yet. ", h("code", "twinstep owner add NAME --slots N"), " registers one."]),
       pager("parties", query, found.nextPage)),
+  ];
+}
+
+export async function labs(query) {
+  const found = await get("labs", query);
+  return [
+    heading([link("fleet", {}, "Fleet")], "Labs"),
+    card(count(found.count, "lab"), "",
+      table(found.labs, [
+        ["Lab", (lab) => (lab.name ? h("strong", lab.name) : "Batches of no lab"), ".name"],
+        ["Running batches", (lab) => number(lab.runningBatches), ".number.wide"],
+        ["Highest priority", (lab) => (lab.name ? number(lab.maxPriority) : "any"), ".number.wide"],
+        ["Weight", (lab) => number(lab.weight), ".number"],
+        ["Share now", (lab) => `${(100 * lab.share).toFixed(1)}%`, ".number"],
+      ], ["There are no labs yet. ", h("code", "twinstep token create --role submitter --lab NAME"), " makes one."]),
+      pager("labs", query, found.nextPage)),
   ];
 }
 
