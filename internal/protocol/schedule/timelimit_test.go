@@ -2,9 +2,12 @@ package schedule_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/sim"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -85,7 +88,8 @@ func TestAGenerousRunTimeStopsNoAudit(t *testing.T) {
 		t.Fatal(err)
 	}
 	before := n.Ledger().Horizon()
-	n.Do(&ledgerpb.Audit{Batch: id, Jobs: []uint32{0, 1}})
+	unreplayed := slices.DeleteFunc([]uint32{0, 1, 2, 3}, func(i uint32) bool { return game.Replayed(ledger.ReadJob(n.Store, ledger.JobID{Batch: id, Index: i})) })
+	n.Do(&ledgerpb.Audit{Batch: id, Jobs: unreplayed[:2]})
 	if n.Pass(5 * time.Minute); n.Ledger().Horizon() != before+2 || len(n.Ledger().OpenJobs()) > 0 {
 		t.Errorf("%d replays were granted, and %v are open", n.Ledger().Horizon()-before, n.Ledger().OpenJobs())
 	}

@@ -164,3 +164,16 @@ func TestOnlyASpareTrustedMachineTakesThePlaceOfTheLongestJobsCheck(t *testing.T
 		}
 	}
 }
+
+func TestASpareTrustedMachineTakesRunsOffAFleetThatIsOnTime(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(4, Machine{})
+	spare := n.Add(Machine{})
+	spare.Trust()
+	n.DeclareAll()
+	n.Submit(declared(20, always(time.Minute)))
+	if r := finish(t, n, time.Hour); spare.Finished < 6 || r.ExtraRuns > 0 {
+		t.Errorf("it made %d of the 40 runs, and there were %d more", spare.Finished, r.ExtraRuns)
+	}
+}

@@ -18,7 +18,7 @@ import (
 func (s *Supervisor) IsSpare(w *estimate.Worker) bool { return !w.IsNode && !s.MostHaveHeirs() }
 
 // GainOfReplay returns how long a job should still take if it gets no trusted slot, or zero if an idle one would not help its batch.
-// Only a spare machine takes the place of an ordinary check.
+// Only a spare machine takes the place of an ordinary check, or a job that would end in time.
 func (s *Supervisor) GainOfReplay(job *estimate.Job, onSpare bool) time.Duration {
 	q := job.LiveQueue()
 	if q == nil || job.Ended || q.Outlook.End == 0 || !s.MayHurry(q, job, onSpare) || job.Parked || slices.ContainsFunc(job.Attempts, func(a *estimate.Attempt) bool { return a.Trusted }) {
@@ -31,7 +31,12 @@ func (s *Supervisor) GainOfReplay(job *estimate.Job, onSpare bool) time.Duration
 	} else if len(job.Draws) > 0 {
 		return 0
 	}
-	if left <= estimate.Scale(max(running, s.UsualRun(job)), estimate.AboutAsFast) || s.Now+estimate.Scale(left, allowance) <= q.Outlook.End {
+	switch {
+	case left <= estimate.Scale(running, estimate.AboutAsFast):
+		return 0
+	case onSpare: // each run that it takes is one less for the fleet
+		return left
+	case left <= estimate.Scale(s.UsualRun(job), estimate.AboutAsFast), s.Now+estimate.Scale(left, allowance) <= q.Outlook.End:
 		return 0
 	}
 	return left
@@ -151,7 +156,7 @@ func (s *Supervisor) CheckTroubled() {
 	if s.Line.Many || !s.spareIsIdle {
 		return
 	}
-	// A few runs decide when a small batch ends. A job whose first run and check would outlast it has its second run at once.
+	// A few runs decide when a small batch ends. The job that would end last has its second run at once.
 	for _, q := range s.Line.Front {
 		for i := uint32(0); q.Batch.Jobs <= smallBatchJobs && q.Outlook.End > 0 && i < q.Batch.Started; i++ {
 			if job := q.Open[i]; job != nil && job.Executable && !job.Mishap {
