@@ -5,6 +5,7 @@
 package resources
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -154,6 +155,12 @@ func StateBytes(spec *pb.Spec) uint64 {
 		return programBytes(spec)
 	}
 	return stateBytes(spec)
+}
+
+// UsualStateBytes is what a state is likely to take, by its program's trial.
+func UsualStateBytes(spec *pb.Spec) uint64 {
+	most := StateBytes(spec)
+	return min(cmp.Or(spec.GetBundle().GetPeakBytes(), most), most)
 }
 
 func stateBytes(spec *pb.Spec) uint64   { return min(spec.GetStateBytes(), mostBytes) }

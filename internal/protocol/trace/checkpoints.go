@@ -47,8 +47,8 @@ func (g Layout) checkpointParts() uint64 {
 	return min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minParts), maxParts)
 }
 
-// checkpointGap returns the time that pays for a checkpoint of this size.
-func checkpointGap(bytes uint64) time.Duration {
+// CheckpointGap returns the time that pays for a checkpoint of this size.
+func CheckpointGap(bytes uint64) time.Duration {
 	seconds := max(float64(bytes)/checkpointBytesPerSecond, 1)
 	return min(time.Duration(min(seconds, math.Sqrt(seconds*largeGap.Seconds()))*float64(time.Second)), longestPart)
 }
@@ -59,7 +59,7 @@ func (g Layout) earnedBy(age, gap time.Duration, share float64) time.Duration {
 	switch {
 	case gap > largeGap:
 		return age + time.Duration((0.5-share)*float64(gap))
-	case checkpointGap(g.memoryBytes) <= headStart:
+	case CheckpointGap(g.memoryBytes) <= headStart:
 		return age + headStart
 	}
 	return age + min(age, headStart)
@@ -86,7 +86,7 @@ func CheckpointsWithin(spec *pb.Spec, run time.Duration) int {
 }
 
 func (g Layout) checkpointsWithin(run time.Duration) int {
-	gap := checkpointGap(g.memoryBytes)
+	gap := CheckpointGap(g.memoryBytes)
 	return int(min(g.earnedBy(min(run, g.slowestRun()), gap, 0)/gap, MaxCheckpoints))
 }
 
@@ -111,7 +111,7 @@ func (p *Pace) Keeps(state uint64, age time.Duration, bytes func() uint64) bool 
 	if state-p.from < p.from/minParts && age-p.since < longestPart {
 		return false
 	}
-	gap := checkpointGap(bytes())
+	gap := CheckpointGap(bytes())
 	if p.layout.earnedBy(age, gap, p.share) < p.spent+gap {
 		return false
 	}

@@ -33,7 +33,7 @@ func TestALargeLimitOnMemoryGivesShortStretches(t *testing.T) {
 
 func TestCheckpointsAreSpacedByTheirSize(t *testing.T) {
 	for mib, want := range map[uint64]time.Duration{176: 6, 300: 10, 1200: 20, 6112: 45, 30_000: 60} {
-		if gap := checkpointGap(mib << 20); gap.Round(time.Minute) != want*time.Minute {
+		if gap := CheckpointGap(mib << 20); gap.Round(time.Minute) != want*time.Minute {
 			t.Errorf("with %d MiB the gap is %v", mib, gap)
 		}
 	}
@@ -43,7 +43,7 @@ func TestCheckpointsAreSpacedByTheirSize(t *testing.T) {
 func TestJobsThatBeginTogetherWriteTheirCheckpointsApart(t *testing.T) {
 	const slots, periods = 58, 8
 	spec := specWithMemory(6112)
-	gap := checkpointGap(spec.Bundle.MemoryBytes)
+	gap := CheckpointGap(spec.Bundle.MemoryBytes)
 	var writers [periods]int
 	for member := range slots {
 		spec.Args = []string{fmt.Sprint(member)}

@@ -49,6 +49,25 @@ func TestALostRunCostsOnlyItsRemainingSteps(t *testing.T) {
 	}
 }
 
+func TestALostRunIsReplayedIfItsStateWouldTakeLongerToArrive(t *testing.T) {
+	for mbit, replayed := range map[float64]bool{100: false, 0.5: true} {
+		n := New(1)
+		n.Connect(Network{NodeMbit: 1000, LabMbit: 1000})
+		n.AddTrusted(1)
+		for _, w := range n.AddMany(4, Machine{}) {
+			w.UpMbit = mbit
+		}
+		lost := runUntilLoss(n, Batch{
+			Trial: lostRun, StepTime: time.Second / 2, Executable: true, DeclaredOf: always(lostRun),
+			SizesOf: func(int) (int64, int64) { return 100 * megabyte, 10 * megabyte },
+		}, 2)
+		lost.Down()
+		if r := finish(t, n, 2*time.Hour); game.Replayed(theJob(n)) != replayed || replayed && theJob(n).Attempts[1].Opener != 0 || r.Took > 3*lostRun {
+			t.Errorf("at %v Mbit/s it took %v: %s", mbit, r.Took, ledgertest.Describe(theJob(n)))
+		}
+	}
+}
+
 func TestANewLeaderLearnsThePrefixesOfThoseThatAreStillThere(t *testing.T) {
 	for _, stays := range []time.Duration{0, 70 * time.Second} {
 		n := New(1)

@@ -93,9 +93,10 @@ func (m miniature) batch(name string, b miniatureBatch) Batch {
 		RunOf:      func(i int) time.Duration { return atSpeedOne(b.Jobs[i].Seconds) },
 		DeclaredOf: func(i int) time.Duration { return seconds(b.Jobs[i].Declared) },
 		StepsOf:    func(i int) uint64 { return uint64(b.Jobs[i].Seconds * stepsPerSecond) },
-		Shape: func(_ int, spec *pb.Spec) {
+		Shape: func(i int, spec *pb.Spec) {
 			if m.Executable { // a worker then makes and sends one such answer at a time
 				spec.Bundle.MemoryBytes, spec.Bundle.DiskBytes = max(spec.Bundle.MemoryBytes, leastLimitBytes), max(spec.Bundle.DiskBytes, leastLimitBytes)
+				spec.Bundle.PeakBytes = uint64(b.Jobs[i].StateBytes + leastStateBytes)
 			}
 		},
 		SizesOf: func(i int) (int64, int64) { return b.Jobs[i].StateBytes, b.Jobs[i].OutputBytes },

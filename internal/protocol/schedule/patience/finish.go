@@ -2,9 +2,11 @@ package patience
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/protocol/view"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -52,9 +54,28 @@ func (s *Supervisor) worthFinishing(job *estimate.Job, signedTo uint64) bool {
 	if q == nil || share < leastSignedShare || estimate.Scale(run, share) < estimate.Lead/2+estimate.Scale(job.Handling, leastShareOfHandling) || !s.CanReplay(job) {
 		return false
 	}
+	// A replay can start at once. So the state has to come within the time that it spares, or while the job would wait anyway.
+	queued := run * time.Duration(max(s.OwedReplays-1, 0)/max(s.TrustedSlots, 1))
+	if opening := s.timeToOpen(job, signedTo); opening > estimate.Scale(run, share)+max(queued, s.Backlog(q), q.Outlook.End-s.Now-run, s.Timeouts.Delay()) {
+		return false
+	}
 	// A run that was only started beside a late one does not check it. After a replay that is no matter, but a finish would be followed by a third run.
 	checks := len(job.Draws) == 0 || slices.ContainsFunc(job.Draws, func(d *estimate.Drawn) bool { return d.Checks })
 	return checks || q.Batch.BothAtOnce || s.Backlog(q) > run
+}
+
+// timeToOpen returns how long the state at the end of a prefix takes to rebuild and to send. A link that has not been measured adds nothing.
+func (s *Supervisor) timeToOpen(job *estimate.Job, signedTo uint64) (opening time.Duration) {
+	bytes := resources.UsualStateBytes(job.Spec)
+	if job.Executable { // the last checkpoint is half of a gap back, and an answer gets half of a core
+		opening = min(estimate.Scale(s.UsualRun(job), estimate.SignedShare(job, signedTo)), trace.CheckpointGap(bytes))
+	}
+	if i := slices.IndexFunc(job.Attempts, func(a *estimate.Attempt) bool { return a.Held && a.Stands }); i >= 0 {
+		opener := job.Attempts[i].Worker
+		sending, _ := timeToSend(opener, int(opener.Uplink.GetUploads())+1, bytes)
+		opening += sending
+	}
+	return opening
 }
 
 // abandoned reports whether to close a run whose worker has gone, without waiting for its timeout. An heir loses

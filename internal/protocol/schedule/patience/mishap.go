@@ -50,16 +50,17 @@ func (s *Supervisor) forecast(job *estimate.Job, forCheck bool) (running, after 
 		owes := slices.ContainsFunc(job.Unheard, func(d view.Debt) bool { return d.Attempt == a.Id })
 		switch {
 		case a.Granted() && (a.Absent || owes && s.outOfPatience(job)), owes && !a.Granted() && !s.AwaitsHeir(job):
-			after = max(after, run/runPerRebuild+toFinish(max(a.SignedTo, a.PrefixTo)))
+			signedTo := max(a.SignedTo, a.PrefixTo)
+			after = max(after, s.timeToOpen(job, signedTo)+toFinish(signedTo))
 		case a.Granted():
 			running, voices = max(running, s.TimeLeft(a.Worker, a)), voices+1
 		case a.Stands && a.Worker.MayWork:
 			voices++
 		}
 		if a.Granted() && a.Contradicts || a.Stands && (a.Opposed || tooQuick(job, a)) {
-			after = max(after, run/runPerRebuild+run)
+			after = max(after, run/runPerDispute+run)
 		} else if a.Purpose == view.Opening && a.Held {
-			after = max(after, max(usualRun(a)/runPerRebuild-(s.Now-a.Began), 0)+toFinish(a.OpensState))
+			after = max(after, max(s.timeToOpen(job, a.OpensState)-(s.Now-a.Began), 0)+toFinish(a.OpensState))
 		}
 	}
 	if voices == 0 {

@@ -39,8 +39,8 @@ const (
 	longestStall = 5 * time.Minute
 	// A late run that is about to end has this part of a run before it gets a spare.
 	runPerLateWait = 2
-	// To rebuild a state takes up to this part of a run.
-	runPerRebuild = 2
+	// A dispute takes about this part of a run.
+	runPerDispute = 2
 	// In a batch of up to so many jobs, idle trusted workers also take some that have had no mishap.
 	smallBatchJobs = 256
 )
