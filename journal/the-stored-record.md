@@ -34,7 +34,7 @@ Commands have not changed, so log entries that are still to be applied need noth
 ## How we know what changed
 
 We played recorded histories on the old ledger and the new, converted the old one's records after each entry, and compared them field by field.
-A history stops at its first difference. The latest reason is new, so it was compared only during a search. Otherwise it shows in later entries.
+A history stops at its first difference. The latest reason is new, so it was compared only during a search. Otherwise it shows in later entries. The tool is in commit 986ac88e.
 
 | histories | how many | entries that were equal | histories that differ |
 | --- | --- | --- | --- |
@@ -57,6 +57,9 @@ and the report would not have asked for an audit of the unchecked worker. It sho
 
 **An independent attempt to break it** read each old rule beside the new one: the count of searches, obstacles that hide each other, and the order of the conversions. It found no break.
 It noted that a directory of an unreleased build from before this change opens, and loses its doubts. Unreleased formats have no conversion, so start such a cluster afresh.
+It also upgraded a real cluster of 810e1c4c with 284 jobs, and killed it while it converted. Every rule held but those that any upgrade breaks: a lie from before it gets no verdict.
+
+Every planted bug is still caught, by the exhaustive search or the simulator. Each release's sample opens, and finishes its work.
 
 ## The counts
 
