@@ -2,8 +2,6 @@
  * system call where a tree would take several, and a call that does not block needs no help to go on. */
 #include "library.h"
 
-enum { EVERYBODY = -1, NOBODY = -2 };
-
 /* A side is what our rank sends, or what it receives: a block for its peer, which may be EVERYBODY or NOBODY. */
 struct side {
 	int peer;
@@ -30,32 +28,49 @@ struct request *begin_collective(MPI_Comm comm, uint64_t *label) {
 	return begin_request(c);
 }
 
-static struct request *move_blocks(MPI_Comm comm, struct side from, struct side to, bool copies_now) {
+struct request *share_rows(MPI_Comm comm, void *table, int row_bytes) {
 	uint64_t label;
 	struct request *r = begin_collective(comm, &label);
-	int rank = r->comm->rank;
-	if (has_block(&from, rank) && has_block(&to, rank)) {
-		struct data own = block_of(&from, rank), place = block_of(&to, rank);
-		copy_data(own.buffer, own.count, own.type, place.buffer, place.count, place.type);
-	}
-	EACH(r->comm->group.size) if (i != rank && has_block(&from, i)) add_send(r, block_of(&from, i), i, label, copies_now);
-	EACH(r->comm->group.size) if (i != rank && has_block(&to, i)) add_receive(r, block_of(&to, i), i, label);
+	const struct group *all = &r->comm->reach;
+#define ROW_OF(member) (struct data){(char *)table + member * row_bytes, row_bytes, MPI_BYTE}
+	EACH(all->size) if (i != own_place(r->comm)) add_send(r, ROW_OF(world_rank), i, label, false);
+	EACH(all->size) if (i != own_place(r->comm)) add_receive(r, ROW_OF(all->members[i]), i, label);
 	return r;
 }
 
-/* Returns the peer of the side that only the root has. */
-static int if_root(int root, MPI_Comm comm) {
+static struct request *move_blocks(MPI_Comm comm, struct side from, struct side to, bool copies_now) {
+	uint64_t label;
+	struct request *r = begin_collective(comm, &label);
+	int ours = own_place(r->comm), peers = peer_count(r->comm);
+	if (remote_size(r->comm) && ((from.peer != NOBODY && from.data.buffer == MPI_IN_PLACE) || (to.peer != NOBODY && to.data.buffer == MPI_IN_PLACE) || copies_now))
+		stop("the program gave MPI_IN_PLACE with an intercommunicator");
+	if (ours < peers && has_block(&from, ours) && has_block(&to, ours)) {
+		struct data own = block_of(&from, ours), place = block_of(&to, ours);
+		copy_data(own.buffer, own.count, own.type, place.buffer, place.count, place.type);
+	}
+	EACH(peers) if (i != ours && has_block(&from, i)) add_send(r, block_of(&from, i), i, label, copies_now);
+	EACH(peers) if (i != ours && has_block(&to, i)) add_receive(r, block_of(&to, i), i, label);
+	return r;
+}
+
+/* In an intercommunicator, the root gives MPI_ROOT, and the rest of its group MPI_PROC_NULL. */
+int root_as_peer(int root, MPI_Comm comm) {
 	const struct communicator *c = communicator(comm);
-	return check_rank(&c->group, root) == c->rank ? EVERYBODY : NOBODY;
+	return remote_size(c) && (root == MPI_ROOT || root == MPI_PROC_NULL) ? NOBODY : check_peer(c, root);
+}
+
+int peers_of_root(int root, MPI_Comm comm) {
+	const struct communicator *c = communicator(comm);
+	return root == (remote_size(c) ? MPI_ROOT : c->rank) ? EVERYBODY : NOBODY;
 }
 
 static struct request *broadcast(MPI_Comm comm, struct data data, int root) {
-	int peer = if_root(root, comm);
-	return move_blocks(comm, (struct side){peer, data}, (struct side){peer == NOBODY ? root : NOBODY, data}, false);
+	int peer = peers_of_root(root, comm);
+	return move_blocks(comm, (struct side){peer, data}, (struct side){peer == NOBODY ? root_as_peer(root, comm) : NOBODY, data}, false);
 }
 
 static struct request *gather_to_all(MPI_Comm comm, struct side from, struct side to) {
-	if (from.data.buffer == MPI_IN_PLACE) from.data = block_of(&to, communicator(comm)->rank);
+	if (from.data.buffer == MPI_IN_PLACE && !remote_size(communicator(comm))) from.data = block_of(&to, communicator(comm)->rank);
 	return move_blocks(comm, from, to, false);
 }
 
@@ -75,14 +90,15 @@ static struct request *all_to_all(MPI_Comm comm, struct side from, struct side t
 #define ROW(s, peer) ((struct side){peer, {(void *)s, s##_n, s##_type}, true})
 #define PLACED(s, peer) ((struct side){peer, {(void *)s, 0, s##_type}, false, s##_n, s##_at})
 #define TYPED(s) ((struct side){EVERYBODY, {(void *)s}, false, s##_n, s##_at, s##_types})
-#define NOTHING ((struct side){EVERYBODY})
+#define THE_ROOT root_as_peer(root, comm)
+#define IF_ROOT peers_of_root(root, comm)
 
-COLLECTIVE(Barrier, barrier, (), all_to_all(comm, NOTHING, NOTHING))
-COLLECTIVE(Bcast, bcast, (TO, int root,), broadcast(comm, SAME(to, root).data, root))
-COLLECTIVE(Gather, gather, (FROM, TO, int root,), move_blocks(comm, SAME(from, root), ROW(to, if_root(root, comm)), false))
-COLLECTIVE(Gatherv, gatherv, (FROM, TO_EACH, int root,), move_blocks(comm, SAME(from, root), PLACED(to, if_root(root, comm)), false))
-COLLECTIVE(Scatter, scatter, (FROM, TO, int root,), move_blocks(comm, ROW(from, if_root(root, comm)), SAME(to, root), false))
-COLLECTIVE(Scatterv, scatterv, (FROM_EACH, TO, int root,), move_blocks(comm, PLACED(from, if_root(root, comm)), SAME(to, root), false))
+COLLECTIVE(Barrier, barrier, (), share_rows(comm, NULL, 0))
+COLLECTIVE(Bcast, bcast, (TO, int root,), broadcast(comm, SAME(to, NOBODY).data, root))
+COLLECTIVE(Gather, gather, (FROM, TO, int root,), move_blocks(comm, SAME(from, THE_ROOT), ROW(to, IF_ROOT), false))
+COLLECTIVE(Gatherv, gatherv, (FROM, TO_EACH, int root,), move_blocks(comm, SAME(from, THE_ROOT), PLACED(to, IF_ROOT), false))
+COLLECTIVE(Scatter, scatter, (FROM, TO, int root,), move_blocks(comm, ROW(from, IF_ROOT), SAME(to, THE_ROOT), false))
+COLLECTIVE(Scatterv, scatterv, (FROM_EACH, TO, int root,), move_blocks(comm, PLACED(from, IF_ROOT), SAME(to, THE_ROOT), false))
 COLLECTIVE(Allgather, allgather, (FROM, TO,), gather_to_all(comm, SAME(from, EVERYBODY), ROW(to, EVERYBODY)))
 COLLECTIVE(Allgatherv, allgatherv, (FROM, TO_EACH,), gather_to_all(comm, SAME(from, EVERYBODY), PLACED(to, EVERYBODY)))
 COLLECTIVE(Alltoall, alltoall, (FROM, TO,), all_to_all(comm, ROW(from, EVERYBODY), ROW(to, EVERYBODY)))

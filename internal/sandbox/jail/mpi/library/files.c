@@ -45,6 +45,7 @@ static int from_first(MPI_Comm comm, int result) {
 #define BY_FIRST(comm, call) (MPI_Barrier(comm), from_first(comm, is_first(comm) ? outcome(call) : MPI_SUCCESS))
 
 int MPI_File_open(MPI_Comm comm, const char *path, int mode, MPI_Info hints, MPI_File *handle) {
+	intracommunicator(comm, __func__);
 	path = without_prefix(path);
 	int flags = (mode & MPI_MODE_RDWR ? O_RDWR : mode & MPI_MODE_WRONLY ? O_WRONLY : O_RDONLY) | (mode & MPI_MODE_CREATE ? O_CREAT : 0) | (mode & MPI_MODE_EXCL ? O_EXCL : 0);
 	struct file f = {.mode = mode, .unit = MPI_BYTE, .layout = MPI_BYTE};

@@ -82,21 +82,28 @@ static void convert_back(struct argument *a) {
 	if (a->length >= 0) free(a->in_c);
 }
 
+static int count_peers(MPI_Comm comm) {
+	int is_inter, count;
+	MPI_Comm_test_inter(comm, &is_inter), (is_inter ? MPI_Comm_remote_size : MPI_Comm_size)(comm, &count);
+	return count;
+}
+
 /* On x86-64, integers and addresses are passed alike, and a function ignores arguments beyond its own. */
 static void call(int (*function)(), const char *letters, void *first, va_list rest) {
 	struct argument a[MAX_ARGUMENTS];
+	char kinds[MAX_ARGUMENTS + 1] = "";
 	int count = 0;
 	void *next = first, *c[MAX_ARGUMENTS] = {0};
 	for (; *letters; letters++, count++) {
 		int length = *letters == '*' ? *a[0].given : *letters == '#' ? FOR_EACH_RANK : -1;
 		if (length != -1) letters++;
-		a[count] = (struct argument){*letters, *letters == '0' ? NULL : next, length};
+		a[count] = (struct argument){kinds[count] = *letters, *letters == '0' ? NULL : next, length};
 		if (*letters != '0') next = va_arg(rest, void *);
 	}
 	int *error = next;
 	for (int i = 0; i < count; i++) {
 		if (LOWER(a[i].letter) == 'z') a[i].length = va_arg(rest, int);
-		if (a[i].length == FOR_EACH_RANK) MPI_Comm_size(MPI_Comm_f2c(*a[count - 1].given), &a[i].length);
+		if (a[i].length == FOR_EACH_RANK) a[i].length = count_peers(MPI_Comm_f2c(*a[strchr(kinds, 'c') - kinds].given));
 		convert(&a[i]), c[i] = a[i].in_c;
 	}
 	int result = function(c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8], c[9], c[10], c[11]);
@@ -131,6 +138,7 @@ F(Group_union, "ggG") F(Group_intersection, "ggG") F(Group_difference, "ggG") F(
 F(Comm_rank, "cp") F(Comm_size, "cp") F(Comm_test_inter, "cp") F(Comm_get_parent, "C") F(Comm_compare, "ccp") F(Comm_create, "cgC") F(Comm_create_group, "cgiC")
 F(Comm_split, "ciiC") F(Comm_split_type, "ciinC") F(Comm_dup, "cC") F(Comm_dup_with_info, "cnC") F(Comm_idup, "cCR") F(Comm_free, "C")
 F(Comm_set_name, "cz") F(Comm_get_name, "cZp") F(Comm_set_errhandler, "ce") F(Comm_get_errhandler, "cE") F(Errhandler_set, "ce") F(Comm_set_info, "cn") F(Comm_get_info, "cN")
+F(Intercomm_create, "ciciiC") F(Intercomm_merge, "ciC") F(Comm_remote_size, "cp") F(Comm_remote_group, "cG")
 F(Dims_create, "iip") F(Cart_create, "cippiC") F(Cart_sub, "cpC") F(Topo_test, "cp") F(Cartdim_get, "cp") F(Cart_coords, "ciip") F(Cart_get, "cippp")
 F(Cart_map, "cippp") F(Cart_rank, "cpp") F(Cart_shift, "ciipp")
 F(Win_create, "paincW") F(Win_allocate, "aincpW") F(Win_allocate_shared, "aincpW") F(Win_shared_query, "wippp") F(Win_free, "W") F(Put, "bitiaitw") F(Get, "bitiaitw")

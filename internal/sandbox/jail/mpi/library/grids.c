@@ -33,7 +33,7 @@ int MPI_Dims_create(int ranks, int dimensions, int sizes[]) {
 }
 
 CALL(Cart_map, (MPI_Comm comm, int dimensions, const int sizes[], const int periodic[], int *rank),
-	const struct communicator *c = communicator(comm);
+	const struct communicator *c = intracommunicator(comm, "MPI_Cart_create");
 	long ranks = 1;
 	EACH(dimensions) if ((ranks *= sizes[i]) < 1 || ranks > c->group.size) stop("the program asked for a grid of at least %ld ranks, and has %d: start it with mpirun -np N", ranks, c->group.size);
 	*rank = c->rank < ranks ? c->rank : MPI_UNDEFINED)
@@ -51,7 +51,7 @@ int MPI_Cart_create(MPI_Comm comm, int dimensions, const int sizes[], const int 
 
 CALL(Cart_coords, (MPI_Comm comm, int rank, int room, int coordinates[]),
 	const struct grid *grid = grid_of(comm);
-	check_rank(&communicator(comm)->group, rank);
+	check_rank(communicator(comm)->group.size, rank);
 	for (int i = grid->dimensions - 1; i >= 0; rank /= grid->sizes[i--])
 		if (i < room) coordinates[i] = rank % grid->sizes[i])
 

@@ -16,15 +16,15 @@ int rank_in(const struct group *g, int member) {
 	return MPI_UNDEFINED;
 }
 
-int check_rank(const struct group *g, int rank) {
-	if (rank < 0 || rank >= g->size) stop("the program addressed rank %d of %d: start it with mpirun -np N, for as many ranks as it needs", rank, g->size);
+int check_rank(int size, int rank) {
+	if (rank < 0 || rank >= size) stop("the program addressed rank %d of %d: start it with mpirun -np N, for as many ranks as it needs", rank, size);
 	return rank;
 }
 
 static bool has(const struct group *g, int member) { return rank_in(g, member) != MPI_UNDEFINED; }
 
 static void choose(struct group *chosen, const struct group *from, int rank) {
-	int member = from->members[check_rank(from, rank)];
+	int member = from->members[check_rank(from->size, rank)];
 	if (has(chosen, member)) stop("the program named rank %d twice for one group", rank);
 	chosen->members[chosen->size++] = member;
 }
@@ -48,26 +48,26 @@ static struct group *sifted(struct group *to, const struct group *a, const struc
 	return to;
 }
 
-#define NOBODY &(struct group){0}
+#define NO_RANKS &(struct group){0}
 
 int compare_groups(const struct group *a, const struct group *b) {
-	if (a->size != b->size || sifted(NOBODY, a, b, false)->size > 0) return MPI_UNEQUAL;
+	if (a->size != b->size || sifted(NO_RANKS, a, b, false)->size > 0) return MPI_UNEQUAL;
 	return memcmp(a->members, b->members, a->size * sizeof(int)) ? MPI_SIMILAR : MPI_IDENT;
 }
 
 CALL(Group_size, (MPI_Group group, int *size), *size = group_of(group)->size)
 CALL(Group_rank, (MPI_Group group, int *rank), *rank = rank_in(group_of(group), world_rank))
-CALL(Group_incl, (MPI_Group group, int n, const int ranks[], MPI_Group *to), add_group(listed(NOBODY, group, n, ranks), to))
-CALL(Group_excl, (MPI_Group group, int n, const int ranks[], MPI_Group *to), add_group(sifted(NOBODY, group_of(group), listed(NOBODY, group, n, ranks), false), to))
-CALL(Group_range_incl, (MPI_Group group, int n, int ranges[][3], MPI_Group *to), add_group(in_ranges(NOBODY, group, n, ranges), to))
-CALL(Group_range_excl, (MPI_Group group, int n, int ranges[][3], MPI_Group *to), add_group(sifted(NOBODY, group_of(group), in_ranges(NOBODY, group, n, ranges), false), to))
+CALL(Group_incl, (MPI_Group group, int n, const int ranks[], MPI_Group *to), add_group(listed(NO_RANKS, group, n, ranks), to))
+CALL(Group_excl, (MPI_Group group, int n, const int ranks[], MPI_Group *to), add_group(sifted(NO_RANKS, group_of(group), listed(NO_RANKS, group, n, ranks), false), to))
+CALL(Group_range_incl, (MPI_Group group, int n, int ranges[][3], MPI_Group *to), add_group(in_ranges(NO_RANKS, group, n, ranges), to))
+CALL(Group_range_excl, (MPI_Group group, int n, int ranges[][3], MPI_Group *to), add_group(sifted(NO_RANKS, group_of(group), in_ranges(NO_RANKS, group, n, ranges), false), to))
 CALL(Group_union, (MPI_Group a, MPI_Group b, MPI_Group *to), struct group both = *group_of(a); add_group(sifted(&both, group_of(b), group_of(a), false), to))
-CALL(Group_intersection, (MPI_Group a, MPI_Group b, MPI_Group *to), add_group(sifted(NOBODY, group_of(a), group_of(b), true), to))
-CALL(Group_difference, (MPI_Group a, MPI_Group b, MPI_Group *to), add_group(sifted(NOBODY, group_of(a), group_of(b), false), to))
+CALL(Group_intersection, (MPI_Group a, MPI_Group b, MPI_Group *to), add_group(sifted(NO_RANKS, group_of(a), group_of(b), true), to))
+CALL(Group_difference, (MPI_Group a, MPI_Group b, MPI_Group *to), add_group(sifted(NO_RANKS, group_of(a), group_of(b), false), to))
 CALL(Group_compare, (MPI_Group a, MPI_Group b, int *result), *result = compare_groups(group_of(a), group_of(b)))
 CALL(Group_translate_ranks, (MPI_Group a, int n, const int ranks[], MPI_Group b, int translated[]),
 	const struct group *from = group_of(a);
-	EACH(n) translated[i] = ranks[i] == MPI_PROC_NULL ? MPI_PROC_NULL : rank_in(group_of(b), from->members[check_rank(from, ranks[i])]))
+	EACH(n) translated[i] = ranks[i] == MPI_PROC_NULL ? MPI_PROC_NULL : rank_in(group_of(b), from->members[check_rank(from->size, ranks[i])]))
 CALL(Group_free, (MPI_Group *group),
 	if (*group != MPI_GROUP_EMPTY) free(REMOVE(GROUP, *group));
 	*group = MPI_GROUP_NULL)

@@ -53,14 +53,16 @@ const struct group *group_of(MPI_Group);
 void add_group(const struct group *, MPI_Group *);
 int rank_in(const struct group *, int member); /* or MPI_UNDEFINED */
 int compare_groups(const struct group *, const struct group *);
-int check_rank(const struct group *, int rank); /* returns it */
+int check_rank(int size, int rank); /* returns it */
 
 enum { MAX_DIMENSIONS = 32 };
 struct grid { bool exists; int dimensions, sizes[MAX_DIMENSIONS], periodic[MAX_DIMENSIONS]; };
 struct communicator {
 	struct group group;
 	int rank;
-	/* Each rank numbers its own communicators. A message bears the number that its receiver has given. */
+	/* Messages are addressed by their place in this. It is the group itself, or in an intercommunicator the remote group and then the local one. */
+	struct group reach;
+	/* Each rank numbers its own communicators. A message bears the number that its receiver has given. These are by the rank in the world. */
 	int contexts[MAX_RANKS];
 	uint32_t collectives; /* how many have begun */
 	int users;
@@ -70,6 +72,12 @@ struct communicator {
 	struct grid grid;
 };
 struct communicator *communicator(MPI_Comm);
+struct communicator *intracommunicator(MPI_Comm, const char *call);
+static inline int remote_size(const struct communicator *c) { return c->reach.size - c->group.size; } /* 0 in an intracommunicator */
+static inline int own_place(const struct communicator *c) { return remote_size(c) + c->rank; }
+/* The peers are those that the program's own ranks stand for. They come first in the reach. */
+static inline int peer_count(const struct communicator *c) { return remote_size(c) ?: c->group.size; }
+int check_peer(const struct communicator *, int rank); /* returns it */
 void make_first_communicators(void);
 void release_communicator(struct communicator *);
 void copy_attributes(MPI_Comm from, MPI_Comm to);
@@ -135,7 +143,7 @@ void finished_request(MPI_Request *, const MPI_Status *);
 
 /* A label is a tag, with any of these. */
 #define COLLECTIVE_LABEL (1UL << 61) /* with the count of collective calls, in 31 bits, for a tag */
-#define GROUP_LABEL (COLLECTIVE_LABEL | 1UL << 31)
+#define GROUP_LABEL (COLLECTIVE_LABEL | 1UL << 31) /* for the library's own messages among only some of the ranks */
 #define SYNCHRONOUS_LABEL WAKES_RECEIVER
 extern int world_rank, world_size;
 void join_world(void);
@@ -151,6 +159,11 @@ enum { TRANSFERS_AHEAD = 32 }; /* which this adds to those that it is given */
 long exchange_transfers(struct transfer[], int count, enum until, long unasked_tests);
 
 struct request *begin_collective(MPI_Comm, uint64_t *label);
+/* The table has a row for each rank of the world. All in the communicator's reach give their own, and get each other's. */
+struct request *share_rows(MPI_Comm, void *table, int row_bytes);
+/* Return whom the root of a collective call deals with, and whom the others do: a rank, or one of these. */
+enum { EVERYBODY = -1, NOBODY = -2 };
+int peers_of_root(int root, MPI_Comm), root_as_peer(int root, MPI_Comm);
 
 /* A predefined operation has no function. */
 struct operation {

@@ -3,6 +3,7 @@
 
 static struct request *add_message(struct request *r, struct message m, bool copies_now) {
 	if (m.rank == MPI_PROC_NULL) return r;
+	if (m.way != RECEIVE || m.rank != MPI_ANY_SOURCE) check_peer(r->comm, m.rank);
 	if (m.tag < 0 && (m.way != RECEIVE || m.tag != MPI_ANY_TAG)) stop("the program gave a message the tag %d", m.tag);
 	if (m.way == RECEIVE) add_receive(r, m.data, m.rank, m.tag);
 	else add_send(r, m.data, m.rank, m.tag | (m.way == SYNCHRONOUS_SEND ? SYNCHRONOUS_LABEL : 0), copies_now);
@@ -51,6 +52,7 @@ CALL(Buffer_detach, (void *buffer, int *bytes), flush_sends(); *(void **)buffer 
 
 static bool find_message(int rank, int tag, MPI_Comm comm, bool waits, MPI_Status *status) {
 	if (rank == MPI_PROC_NULL) return set_status(status, rank, MPI_ANY_TAG, 0), true;
+	if (rank != MPI_ANY_SOURCE) check_peer(communicator(comm), rank);
 	return probe(communicator(comm), rank, tag, waits, status);
 }
 

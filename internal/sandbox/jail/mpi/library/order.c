@@ -27,14 +27,21 @@ static int ask(int (*question)(), handle comm) {
 }
 #define RANK ask(REAL(Comm_rank), comm)
 #define SIZE ask(REAL(Comm_size), comm)
+#define IS_INTER ask(REAL(Comm_test_inter), comm)
+#define PEERS (IS_INTER ? ask(REAL(Comm_remote_size), comm) : SIZE)
+
+/* MPI_ROOT is -3 or -4, and MPI_PROC_NULL -1 or -2. */
+#define IS_ROOT (IS_INTER ? root < -2 : root == RANK)
 
 /* Of the total elements that each rank has, ours gets count from first on, combined over the first few ranks. */
-static int reduce(char *from, char *to, long total, handle type, handle op, handle comm, int first, int count, int ranks) {
+static int reduce(char *from, char *to, long total, handle type, handle op, handle comm, int first, int count, int ranks, const int *root) {
+	if (root && *root < 0 && ranks == 0) return REAL(Gather)(NULL, 0, type, NULL, 0, type, *root, comm);
 	long lower, extent, true_extent;
 	REAL(Type_get_extent)(type, &lower, &extent), REAL(Type_get_true_extent)(type, &lower, &true_extent);
-	char *room = calloc(SIZE * total * extent + true_extent + 1, 1), *values = room - lower;
+	char *room = calloc(PEERS * total * extent + true_extent + 1, 1), *values = room - lower;
 	int is_in_place = from == (char *)1 || from == (char *)-1; /* in Open MPI, and in MPICH */
-	REAL(Allgather)(is_in_place ? to : from, total, type, values, total, type, comm);
+	if (root && IS_INTER) REAL(Gather)(from, total, type, values, total, type, *root, comm);
+	else REAL(Allgather)(is_in_place ? to : from, total, type, values, total, type, comm);
 	if (ranks > 0 && count > 0) {
 		struct step steps[ranks];
 		plan_tree(ranks, steps);
@@ -64,9 +71,9 @@ static int sum(const int counts[], int n) { return n == 0 ? 0 : counts[n - 1] + 
 	__typeof__(MPI_##Name) PMPI_##Name __attribute__((alias("MPI_" #Name))); \
 	__typeof__(MPI_I##name) PMPI_I##name __attribute__((alias("MPI_I" #name)));
 
-REDUCTION(Reduce, reduce, int n, (int root,), n, 0, n, RANK == root ? SIZE : 0)
-REDUCTION(Allreduce, allreduce, int n, (), n, 0, n, SIZE)
-REDUCTION(Scan, scan, int n, (), n, 0, n, RANK + 1)
-REDUCTION(Exscan, exscan, int n, (), n, 0, n, RANK)
-REDUCTION(Reduce_scatter_block, reduce_scatter_block, int n, (), n * SIZE, n * RANK, n, SIZE)
-REDUCTION(Reduce_scatter, reduce_scatter, const int counts[], (), sum(counts, SIZE), sum(counts, RANK), counts[RANK], SIZE)
+REDUCTION(Reduce, reduce, int n, (int root,), n, 0, n, IS_ROOT ? PEERS : 0, &root)
+REDUCTION(Allreduce, allreduce, int n, (), n, 0, n, PEERS, NULL)
+REDUCTION(Scan, scan, int n, (), n, 0, n, RANK + 1, NULL)
+REDUCTION(Exscan, exscan, int n, (), n, 0, n, RANK, NULL)
+REDUCTION(Reduce_scatter_block, reduce_scatter_block, int n, (), n * SIZE, n * RANK, n, PEERS, NULL)
+REDUCTION(Reduce_scatter, reduce_scatter, const int counts[], (), sum(counts, SIZE), sum(counts, RANK), counts[RANK], PEERS, NULL)

@@ -14,6 +14,7 @@ struct reduction {
 	MPI_Datatype type;
 	MPI_Op op;
 	MPI_Comm comm;
+	MPI_Aint before, after; /* elements of our share that are for others of our group */
 };
 
 struct combining {
@@ -29,7 +30,8 @@ static void combine(void *work) {
 	struct step steps[MAX_RANKS];
 	plan_tree(c->share.ranks, steps);
 	EACH(c->share.ranks - 1) apply(&c->operation, c->values[steps[i].left], c->values[steps[i].right], c->share.count, c->given.type);
-	copy_data(c->values[c->share.ranks - 1], c->share.count, c->given.type, c->given.to, c->share.count, c->given.type);
+	int kept = c->share.count - c->given.before - c->given.after;
+	copy_data(c->values[c->share.ranks - 1] + c->given.before * EXTENT(c->given.type), kept, c->given.type, c->given.to, kept, c->given.type);
 	MPI_Type_free(&c->given.type);
 }
 
@@ -48,19 +50,20 @@ static struct data values_for(struct reduction given, struct share share) {
 	return (struct data){(char *)(given.from == MPI_IN_PLACE ? given.to : given.from) + share.first * EXTENT(given.type), share.count, given.type};
 }
 
+/* The shares are by the place in the communicator's reach. Only those of the peers and our own are used. */
 static struct request *reduce(struct reduction given, const struct share shares[]) {
 	uint64_t label;
 	struct request *r = begin_collective(given.comm, &label);
-	int rank = r->comm->rank;
-	struct share ours = shares[rank];
-	struct data own = values_for(given, ours);
-	EACH(r->comm->group.size) if (i != rank && rank < shares[i].ranks) add_send(r, values_for(given, shares[i]), i, label, false);
+	int place = own_place(r->comm);
+	struct share ours = shares[place];
+	EACH(peer_count(r->comm)) if (i != place && r->comm->rank < shares[i].ranks) add_send(r, values_for(given, shares[i]), i, label, false);
 	if (ours.ranks == 0) return r;
-	if (r->comm->group.size == 1) return copy_data(own.buffer, own.count, own.type, given.to, own.count, own.type), r;
+	struct data own = values_for(given, ours);
+	if (r->comm->reach.size == 1) return copy_data(own.buffer, own.count, own.type, given.to, own.count, own.type), r;
 	struct combining *c = r->work = new_combining(given, ours);
 	r->finish = combine;
 	EACH(ours.ranks) {
-		if (i == rank) copy_data(own.buffer, own.count, own.type, c->values[i], own.count, own.type);
+		if (i == place) copy_data(own.buffer, own.count, own.type, c->values[i], own.count, own.type);
 		else add_receive(r, (struct data){c->values[i], own.count, own.type}, i, label);
 	}
 	return r;
@@ -70,26 +73,35 @@ static int size_of(MPI_Comm comm) { return communicator(comm)->group.size; }
 
 enum scope { AT_ROOT, EVERYWHERE, UP_TO_EACH, BEFORE_EACH };
 
+/* In an intercommunicator, each group gets the result of the other's values. */
 static struct request *reduce_whole(struct reduction given, int count, enum scope scope, int root) {
+	const struct communicator *c = scope >= UP_TO_EACH ? intracommunicator(given.comm, "MPI_Scan or MPI_Exscan") : communicator(given.comm);
 	struct share shares[MAX_RANKS];
-	int size = size_of(given.comm);
-	check_rank(&communicator(given.comm)->group, root);
-	EACH(size) shares[i] = (struct share){0, count, scope == UP_TO_EACH ? i + 1 : scope == BEFORE_EACH ? i : scope == EVERYWHERE || i == root ? size : 0};
+	int root_at = scope != AT_ROOT ? NOBODY : peers_of_root(root, given.comm) == EVERYBODY ? own_place(c) : root_as_peer(root, given.comm);
+	if (remote_size(c) && given.from == MPI_IN_PLACE && (scope != AT_ROOT || root >= 0)) stop("the program gave MPI_IN_PLACE with an intercommunicator");
+	EACH(c->reach.size) {
+		int all = i < remote_size(c) ? c->group.size : peer_count(c);
+		shares[i] = (struct share){0, count, scope == UP_TO_EACH ? i + 1 : scope == BEFORE_EACH ? i : scope == EVERYWHERE || i == root_at ? all : 0};
+	}
 	return reduce(given, shares);
 }
 
-/* With no counts, each rank gets as many elements. */
+/* With no counts, each rank gets as many elements. A remote group does not know our counts, and so sends all that it has. */
 static struct request *reduce_and_scatter(struct reduction given, const int counts[], int each) {
+	const struct communicator *c = communicator(given.comm);
 	struct share shares[MAX_RANKS];
-	MPI_Aint first = 0;
-	EACH(size_of(given.comm)) shares[i] = (struct share){first, counts ? counts[i] : each, size_of(given.comm)}, first += shares[i].count;
-	return reduce(given, shares);
+	MPI_Aint total = 0;
+	EACH(c->group.size) shares[i] = (struct share){total, counts ? counts[i] : each, c->group.size}, total += shares[i].count;
+	if (!remote_size(c)) return reduce(given, shares);
+	if (total > INT32_MAX) lacks("MPI_Reduce_scatter for over 2^31 elements in an intercommunicator");
+	given.before = shares[c->rank].first, given.after = total - given.before - shares[c->rank].count;
+	return reduce_whole(given, total, EVERYWHERE, 0);
 }
 
 static void reduce_now(struct reduction given, int count, enum scope scope, int root) {
-	const struct type *t = type_of(given.type);
 	int size = size_of(given.comm), rank = communicator(given.comm)->rank, counts[MAX_RANKS], at[MAX_RANKS];
-	if (size < 3 || count * t->size <= SHARED_OUT_BYTES || is_ours((intptr_t)given.op) || t->arithmetic.form == DERIVED)
+	const struct type *t = remote_size(communicator(given.comm)) ? NULL : type_of(given.type);
+	if (!t || size < 3 || count * t->size <= SHARED_OUT_BYTES || is_ours((intptr_t)given.op) || t->arithmetic.form == DERIVED)
 		return wait_and_free(reduce_whole(given, count, scope, root), MPI_STATUS_IGNORE);
 	EACH(size) at[i] = (long)count * i / size, counts[i] = (long)count * (i + 1) / size - at[i];
 	struct reduction part = {values_for(given, (struct share){0}).buffer, allocate(counts[rank] * extent_of(t)), given.type, given.op, given.comm};

@@ -101,7 +101,7 @@ static void finish_part(struct part *p) {
 
 static void finish_receive(struct part *p) {
 	const struct transfer *t = &p->transfer;
-	int sender = rank_in(&p->request->comm->group, t->peer);
+	int sender = rank_in(&p->request->comm->reach, t->peer);
 	check_room(t->moved, t->size);
 	if (p->packed) unpack(p->packed, t->moved, p->data.buffer, p->data.type);
 	if (!(t->tag & (COLLECTIVE_LABEL | RECEIPT_LABEL))) set_status(&p->request->status, sender, t->tag & TAG_BITS, t->moved);
@@ -128,9 +128,9 @@ static bool send_beside_listener(struct part *p) {
 }
 
 void add_send(struct request *r, struct data data, int rank, uint64_t label, bool copies_now) {
-	int peer = r->comm->group.members[check_rank(&r->comm->group, rank)];
+	int peer = r->comm->reach.members[rank];
 	copies_now |= peer == world_rank || (data.count > 0 && data.count * type_of(data.type)->size <= EAGER_BYTES);
-	struct part *p = new_part(r, (struct transfer){SENDS, peer, label | (uint64_t)r->comm->contexts[rank] << 32}, data, copies_now);
+	struct part *p = new_part(r, (struct transfer){SENDS, peer, label | (uint64_t)r->comm->contexts[peer] << 32}, data, copies_now);
 	if (p->packed) pack(data.buffer, p->data.type, p->packed, p->transfer.size);
 	if (label & SYNCHRONOUS_LABEL) add_receive(r, (struct data){0}, rank, RECEIPT_LABEL | (label & TAG_BITS));
 	if (peer != world_rank) {
@@ -147,8 +147,8 @@ void add_send(struct request *r, struct data data, int rank, uint64_t label, boo
 
 static struct transfer wanted(const struct communicator *c, int rank, int64_t label) {
 	return (struct transfer){
-		.peer = rank == MPI_ANY_SOURCE ? ANY_PEER : c->group.members[check_rank(&c->group, rank)],
-		.tag = (label == MPI_ANY_TAG ? 0 : label) | (uint64_t)c->contexts[c->rank] << 32,
+		.peer = rank == MPI_ANY_SOURCE ? ANY_PEER : c->reach.members[rank],
+		.tag = (label == MPI_ANY_TAG ? 0 : label) | (uint64_t)c->contexts[world_rank] << 32,
 		.mask = ~(SYNCHRONOUS_LABEL | (label == MPI_ANY_TAG ? TAG_BITS : 0)),
 	};
 }
@@ -263,6 +263,6 @@ bool probe(struct communicator *c, int rank, int tag, bool waits, MPI_Status *st
 	peek.flags = PEEKS | AWAITED;
 	do exchange_and_peek(waits ? ALL_FINISHED : STANDSTILL, &peek);
 	while (waits && !(peek.flags & FINISHED));
-	if (peek.flags & FINISHED) set_status(status, rank_in(&c->group, peek.peer), peek.tag & TAG_BITS, peek.moved);
+	if (peek.flags & FINISHED) set_status(status, rank_in(&c->reach, peek.peer), peek.tag & TAG_BITS, peek.moved);
 	return peek.flags & FINISHED;
 }

@@ -2,7 +2,8 @@
  * As in fortran.c, a letter describes each argument:
  *
  *   .  as it is          n  a count          o  a count that the call returns          c  the communicator
- *   a  an array with a count for each rank   r  the same, which only the root gives. The root comes before the communicator. */
+ *   a  an array with a count for each peer   r  the same, which only the root gives. The root comes before the communicator.
+ *   l  an array with a count for each rank of the local group */
 #include "library.h"
 
 #if MPI_VERSION >= 4
@@ -18,9 +19,9 @@ static int call_narrow(const char *name, int (*function)(), const char *letters,
 	int narrow[MAX_ARGUMENTS][MAX_RANKS], count = strlen(letters), comm_at = strcspn(letters, "c");
 	const struct communicator *c = comm_at < count ? communicator(given[comm_at]) : NULL;
 	EACH(count) {
-		bool is_array = letters[i] == 'a' || (letters[i] == 'r' && (int)given[comm_at - 1] == c->rank);
+		bool is_array = letters[i] == 'a' || letters[i] == 'l' || (letters[i] == 'r' && peers_of_root(given[comm_at - 1], given[comm_at]) == EVERYBODY);
 		if (is_array && i < 3 && (void *)given[0] == MPI_IN_PLACE && letters[1] == 'a') is_array = false; /* which may then be anything */
-		for (int rank = 0; is_array && rank < c->group.size; rank++) narrow[i][rank] = narrowed(name, ((MPI_Count *)given[i])[rank]);
+		for (int rank = 0; is_array && rank < (letters[i] == 'l' ? c->group.size : peer_count(c)); rank++) narrow[i][rank] = narrowed(name, ((MPI_Count *)given[i])[rank]);
 		a[i] = letters[i] == 'n' && (i == 0 || (void *)given[i - 1] != MPI_IN_PLACE) ? narrowed(name, given[i]) : is_array || letters[i] == 'o' ? (long)narrow[i] : given[i];
 	}
 	int result = function(a[0], a[1], a[2], a[3], a[4], a[5], a[6], a[7], a[8], a[9], a[10], a[11]);
@@ -46,7 +47,7 @@ WITH_REQUEST(Allgather, allgather, ".n..n.c") WITH_REQUEST(Alltoall, alltoall, "
 WITH_REQUEST(Scatterv, scatterv, ".rr..n..c") WITH_REQUEST(Allgatherv, allgatherv, ".n..aa.c") WITH_REQUEST(Alltoallv, alltoallv, ".aa..aa.c")
 WITH_REQUEST(Alltoallw, alltoallw, ".aa..aa.c") WITH_REQUEST(Reduce, reduce, "..n...c") WITH_REQUEST(Allreduce, allreduce, "..n..c")
 WITH_REQUEST(Scan, scan, "..n..c") WITH_REQUEST(Exscan, exscan, "..n..c") WITH_REQUEST(Reduce_scatter_block, reduce_scatter_block, "..n..c")
-WITH_REQUEST(Reduce_scatter, reduce_scatter, "..a..c") WIDE(Reduce_local, "..n..") EVERY_MOVE(read) EVERY_MOVE(write)
+WITH_REQUEST(Reduce_scatter, reduce_scatter, "..l..c") WIDE(Reduce_local, "..n..") EVERY_MOVE(read) EVERY_MOVE(write)
 WIDE(Type_contiguous, "n..") WIDE(Type_vector, "nnn..") WIDE(Type_create_hvector, "nn...") WIDE(Type_create_resized, "....")
 WIDE(Type_get_extent, "...") WIDE(Type_get_true_extent, "...")
 

@@ -5,7 +5,7 @@ struct window { char *base; MPI_Aint bytes; int unit; bool is_ours; };
 
 static char *in_window(MPI_Win win, int rank, MPI_Aint displacement) {
 	struct window *w = FIND(WINDOW, win);
-	check_rank(&communicator(MPI_COMM_SELF)->group, rank);
+	check_rank(1, rank);
 	return w->base + displacement * w->unit;
 }
 
