@@ -180,7 +180,7 @@ bugs_planted_in_the_jail() { thorough -run BugInTheJail ./cmd/twinstep; }
 run_in_legs() { thorough -run ARunInLegs ./cmd/twinstep; }
 sequences_of_events() { thorough -run AfterAnySequenceOfEvents ./cmd/twinstep; }
 pinned_roots() { thorough -run 'Corpus|KeepsChanging|RanksThatPry|BesideASleeper' ./internal/sandbox/jail/whole -must-compare; }
-our_mpi() { thorough ./internal/sandbox/jail/mpi; }
+our_mpi() { thorough ./internal/sandbox/jail/mpi && thorough -run OurMPI ./internal/sandbox/jail/whole; }
 real_programs() { thorough -run RealPrograms ./cmd/twinstep; }
 
 # These need objdump, a small disk, or huge pages.

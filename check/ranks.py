@@ -102,7 +102,7 @@ def failing_ranks(w: World) -> None:
     add_ring(w)
     w.worker("ada")
     w.worker("bob", declared=4, slots=4)
-    cases = {"stuck": ("4", "wait"), "lacking": ("4", "MPI_Win_create"), "stray": ("4", "rank"), "many": ("65", "64")}
+    cases = {"stuck": ("4", "wait"), "lacking": ("4", "MPI_Win_allocate_shared"), "stray": ("4", "rank"), "many": ("65", "64")}
     path = w.jobs.folder / "failing.jsonl"
     path.write_text("".join(f'{{"name": "{how}", "program": "ring", "args": ["{ranks}", "1", "200", "{how}"]}}\n' for how, (ranks, _) in cases.items()))
     w.expect("D147", "the status of `submit --wait`", w.call("submit", path, "--batch", "failing", "--wait", limit=300, batch="failing")["status"], 3)

@@ -40,7 +40,7 @@ int main(int argc, char **argv) {
 			if (!strcmp(argv[3], "stuck"))
 				MPI_Recv(&other, 1, MPI_UINT64_T, (rank + 1) % size, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 			else if (!strcmp(argv[3], "lacking"))
-				MPI_Win_create(field, 8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+				MPI_Win_allocate_shared(8, 8, MPI_INFO_NULL, MPI_COMM_WORLD, &(void *){0}, &window);
 			else
 				MPI_Send(&carry, 1, MPI_UINT64_T, size + 5, 1, MPI_COMM_WORLD);
 		}

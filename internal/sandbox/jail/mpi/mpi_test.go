@@ -61,7 +61,7 @@ func TestItAnswersAsTheRealLibrariesDo(t *testing.T) {
 	thorough(t)
 	const oneRank = "with mpirun -np N"
 	inC := map[string]string{"spawn": "called MPI_Comm_spawn,", "neighbour": oneRank, "grid": oneRank, "wait": "nobody has sent", "unreceived": "nobody receives", "long": "longer than the buffer"}
-	inFortran := map[string]string{"merge": "(?i)called MPI_Intercomm_merge,"}
+	inFortran := map[string]string{"join": "(?i)called MPI_Comm_join,"}
 	for _, mpi := range []string{"openmpi", "mpich"} {
 		fortran := []string{"mpif90." + mpi, "-fallow-argument-mismatch", "testdata/calls.F90"}
 		for name, c := range map[string]struct {

@@ -24,7 +24,7 @@ type pair struct {
 	real, ours []string
 }
 
-func forEachMPI(t *testing.T, source string, test func(p pair, mpi string)) {
+func forEachMPI(t *testing.T, source string, test func(p pair, mpi string), flags ...string) {
 	thorough(t)
 	for _, mpi := range []string{"openmpi", "mpich"} {
 		t.Run(mpi, func(t *testing.T) {
@@ -33,7 +33,7 @@ func forEachMPI(t *testing.T, source string, test func(p pair, mpi string)) {
 			if filepath.Ext(source) != ".c" {
 				compiler = "mpif90."
 			}
-			mustRun(t, ".", compiler+mpi, "-O1", "-o", p.program, source)
+			mustRun(t, ".", append([]string{compiler + mpi, "-O1", "-o", p.program, source}, flags...)...)
 			dir := withOurs(t, p.program)
 			mustRun(t, ".", "gcc", "-shared", "-fPIC", "-o", dir+"/queues.so", "testdata/queues.c")
 			path, _ := exec.LookPath(p.real[0])
@@ -84,16 +84,50 @@ func (p pair) compare(arguments string, status int) {
 }
 
 func TestRandomCallsAmongRanksGiveWhatTheRealLibrariesGive(t *testing.T) {
-	forEachMPI(t, "testdata/ranks.c", func(p pair, mpi string) {
-		// MPICH's ranks spin, so more of them than there are free cores take minutes.
-		for _, ranks := range map[string][]int{"openmpi": {4, 7}, "mpich": {3}}[mpi] {
-			p.compare(fmt.Sprint("-np ", ranks, " PROGRAM ", 10**seed+ranks, " ", *rounds), 0)
-		}
-	})
+	forEachMPI(t, "testdata/ranks.c", compareRandomCalls)
+}
+
+func TestRandomCallsBetweenGroupsGiveWhatTheRealLibrariesGive(t *testing.T) {
+	forEachMPI(t, "testdata/groups.c", compareRandomCalls)
+}
+
+func TestRandomAccessesToWindowsGiveWhatTheRealLibrariesGive(t *testing.T) {
+	forEachMPI(t, "testdata/windows.c", compareRandomCalls)
+}
+
+func compareRandomCalls(p pair, mpi string) {
+	// MPICH's ranks spin, so more of them than there are free cores take minutes.
+	for _, ranks := range map[string][]int{"openmpi": {4, 7}, "mpich": {3}}[mpi] {
+		p.compare(fmt.Sprint("-np ", ranks, " PROGRAM ", 10**seed+ranks, " ", *rounds), 0)
+	}
 }
 
 func TestFortranAmongRanksGivesWhatTheRealLibrariesGive(t *testing.T) {
 	forEachMPI(t, "testdata/ranks.f90", func(p pair, _ string) { p.compare("-np 3 PROGRAM", 0) })
+}
+
+func TestAModelAndItsServerInFortranGiveWhatTheRealLibrariesGive(t *testing.T) {
+	thorough(t)
+	for _, binding := range []string{"MPIF", "MODULE", "F08"} {
+		t.Run(binding, func(t *testing.T) {
+			forEachMPI(t, "testdata/coupled.F90", func(p pair, _ string) { p.compare("-n 2 PROGRAM : -n 1 PROGRAM", 0) }, "-fallow-argument-mismatch", "-D"+binding)
+		})
+	}
+}
+
+func TestAMistakeWithAWindowOrAnIntercommunicatorFailsByName(t *testing.T) {
+	forEachMPI(t, "testdata/onesided.c", func(p pair, _ string) {
+		const outside = "has not put in it"
+		for mistake, reason := range map[string]string{
+			"beyond": outside, "before": outside, "detached": outside, "too-long": "longer than the buffer", "no-rank": "rank 3 of 3",
+			"own-operation": "an operation of its own", "mixed": "mixes MPI_INT and MPI_FLOAT", "not-locked": "does not have", "locked-twice": "already has",
+			"scan": "an intercommunicator to MPI_Scan", "in-place": "MPI_IN_PLACE", "local-rank": "rank 1 of 1", "overlap": "both have rank 0",
+		} {
+			if _, status, said := p.launch(p.ours, "-n 3 PROGRAM "+mistake); status == 0 || !strings.Contains(said, reason) {
+				p.Errorf("%s: status %d: %s", mistake, status, said)
+			}
+		}
+	})
 }
 
 func TestWideCountsGiveWhatTheRealLibrariesGive(t *testing.T) {
@@ -147,7 +181,7 @@ func TestOurMpirunStartsAndEndsRanksAsTheRealOnesDo(t *testing.T) {
 			}
 		}
 		for arguments, reason := range map[string]string{
-			"-n 2 PROGRAM leave": "without calling MPI_Finalize", "-n 2 PROGRAM window": "MPI_Win_create for several ranks",
+			"-n 2 PROGRAM leave": "without calling MPI_Finalize", "-n 2 PROGRAM window": "MPI_Win_allocate_shared for several ranks",
 			"-n 2 --tag-output PROGRAM one": "the flag --tag-output", "PROGRAM one": "with -np N", "-n 65 PROGRAM one": "up to 64",
 			"-n 40 PROGRAM one : -n 40 PROGRAM two": "at most 64 ranks", "-n": "needs a value", "-n 2": "no command", "-n 2 ./none": "No such file",
 		} {

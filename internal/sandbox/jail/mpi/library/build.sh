@@ -6,8 +6,8 @@ out=$(realpath "$1")
 cd "$(dirname "$0")"
 common="-Os -Wall -Werror -Wno-deprecated-declarations -fPIC -fwrapv -fno-ident -fno-strict-aliasing -fno-stack-protector -U_FORTIFY_SOURCE -s -Wl,--build-id=none"
 library="$common -shared -nostdlib -Wl,--hash-style=sysv,-Bsymbolic-functions,-z,relro,-z,now,-z,nodelete,-soname,unnamed"
-core="lacks.c handles.c world.c info.c groups.c communicators.c attributes.c grids.c windows.c datatypes.c packing.c operations.c"
-core="$core transport.c ahead.c requests.c status.c messages.c collectives.c reductions.c files.c views.c wide.c -lgcc"
+core="lacks.c handles.c world.c info.c groups.c communicators.c attributes.c grids.c datatypes.c packing.c operations.c"
+core="$core transport.c ahead.c requests.c status.c messages.c collectives.c reductions.c files.c views.c windows.c origin.c target.c epochs.c wide.c -lgcc"
 headers() { "$1" -show | tr ' ' '\n' | grep '^-I'; }
 # shellcheck disable=SC2046,SC2086
 {

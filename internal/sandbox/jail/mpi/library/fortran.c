@@ -16,7 +16,7 @@
 
 extern int mpi_fortran_bottom_, mpi_fortran_in_place_, mpi_fortran_status_ignore_, mpi_fortran_statuses_ignore_;
 
-enum { MAX_ARGUMENTS = 12, MAX_STRING = 4096, FOR_EACH_RANK = -2 };
+enum { MAX_ARGUMENTS = 13, MAX_STRING = 4096, FOR_EACH_RANK = -2 };
 
 #define KINDS(X) X('c', Comm) X('g', Group) X('t', Type) X('o', Op) X('r', Request) X('n', Info) X('e', Errhandler) X('f', File) X('w', Win) X('m', Message)
 #define LOWER(letter) ((letter) | 0x20)
@@ -106,7 +106,7 @@ static void call(int (*function)(), const char *letters, void *first, va_list re
 		if (a[i].length == FOR_EACH_RANK) a[i].length = count_peers(MPI_Comm_f2c(*a[strchr(kinds, 'c') - kinds].given));
 		convert(&a[i]), c[i] = a[i].in_c;
 	}
-	int result = function(c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8], c[9], c[10], c[11]);
+	int result = function(c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8], c[9], c[10], c[11], c[12]);
 	for (int i = 0; i < count; i++) convert_back(&a[i]);
 	if (error) *error = result;
 }
@@ -121,6 +121,7 @@ static void call(int (*function)(), const char *letters, void *first, va_list re
 	}
 #define WITH_REQUEST(Name, name, letters) F(Name, letters) F(I##name, letters "R")
 #define SEND(Name, name) WITH_REQUEST(Name, name, "bitiic") F(Name##_init, "bitiicR")
+#define ACCESS(Name, name, letters) F(Name, letters) F(R##name, letters "R")
 #define MOVE(name, letters) F(File_##name, letters "s") F(File_i##name, letters "R")
 #define SPLIT(name, letters) F(File_##name##_begin, letters) F(File_##name##_end, "fbs")
 #define EVERY_MOVE(verb) \
@@ -141,7 +142,12 @@ F(Comm_set_name, "cz") F(Comm_get_name, "cZp") F(Comm_set_errhandler, "ce") F(Co
 F(Intercomm_create, "ciciiC") F(Intercomm_merge, "ciC") F(Comm_remote_size, "cp") F(Comm_remote_group, "cG")
 F(Dims_create, "iip") F(Cart_create, "cippiC") F(Cart_sub, "cpC") F(Topo_test, "cp") F(Cartdim_get, "cp") F(Cart_coords, "ciip") F(Cart_get, "cippp")
 F(Cart_map, "cippp") F(Cart_rank, "cpp") F(Cart_shift, "ciipp")
-F(Win_create, "paincW") F(Win_allocate, "aincpW") F(Win_allocate_shared, "aincpW") F(Win_shared_query, "wippp") F(Win_free, "W") F(Put, "bitiaitw") F(Get, "bitiaitw")
+F(Win_create, "paincW") F(Win_allocate, "aincpW") F(Win_allocate_shared, "aincpW") F(Win_shared_query, "wippp") F(Win_free, "W")
+F(Win_create_dynamic, "ncW") F(Win_attach, "wba") F(Win_detach, "wb") F(Win_get_group, "wG") F(Win_set_name, "wz") F(Win_get_name, "wZp") F(Win_set_info, "wn") F(Win_get_info, "wN")
+F(Win_create_errhandler, "pE") F(Win_set_errhandler, "we") F(Win_get_errhandler, "wE")
+ACCESS(Put, put, "bitiaitw") ACCESS(Get, get, "bitiaitw") ACCESS(Accumulate, accumulate, "bitiaitow") ACCESS(Get_accumulate, get_accumulate, "bitbitiaitow")
+F(Fetch_and_op, "bbtiaow") F(Compare_and_swap, "bbbtiaw") F(Win_post, "giw") F(Win_start, "giw") F(Win_complete, "w") F(Win_wait, "w") F(Win_test, "wp")
+F(Win_flush_local, "iw") F(Win_flush_local_all, "w")
 F(Win_fence, "iw") F(Win_lock, "iiiw") F(Win_unlock, "iw") F(Win_lock_all, "iw") F(Win_unlock_all, "w") F(Win_flush, "iw") F(Win_flush_all, "w") F(Win_sync, "w")
 
 F(Type_dup, "tT") F(Type_contiguous, "itT") F(Type_vector, "iiitT") F(Type_create_hvector, "iiatT") F(Type_indexed, "ipptT") F(Type_create_hindexed, "ipptT")
@@ -195,6 +201,10 @@ void Fortran_Comm_get_attr(int *comm, int *key, MPI_Aint *value, int *found, int
 	int *attribute;
 	*error = MPI_Comm_get_attr(MPI_Comm_f2c(*comm), *key, &attribute, found);
 	if (*found) *value = *attribute;
+}
+
+void Fortran_Win_get_attr(int *win, int *key, MPI_Aint *value, int *found, int *error) {
+	twinstep_fortran_window_attribute(MPI_Win_f2c(*win), *key, value), *found = true, *error = MPI_SUCCESS;
 }
 
 void Fortran_Attr_get(int *comm, int *key, int *value, int *found, int *error) {

@@ -109,6 +109,8 @@ MPI_Datatype keep_type(MPI_Datatype); /* until MPI_Type_free is called once more
 static inline MPI_Aint extent_of(const struct type *t) { return t->upper - t->lower; }
 #define EXTENT(handle) extent_of(type_of(handle))
 static inline bool is_dense(const struct type *t) { return t->run_count == 1 && t->size == extent_of(t); }
+/* Copies the first bytes of an array of this datatype to or from their packed form. */
+void walk(char *array, const struct type *, char *packed, MPI_Aint bytes, bool packing);
 void pack(const void *from, MPI_Datatype, void *packed, MPI_Aint bytes);
 void unpack(const void *packed, MPI_Aint bytes, void *to, MPI_Datatype);
 void check_room(MPI_Aint bytes, MPI_Aint room);
@@ -130,30 +132,36 @@ struct request {
 	bool awaited, freed;
 	MPI_Status status;
 	struct message *persistent;
+	struct request *carrier; /* whose transfers finish this one too, until then */
 	/* What is left to do when the transfers have finished. The work is then freed. */
 	void (*finish)(void *work);
 	void *work;
 };
 struct request *begin_request(struct communicator *);
 void finish_one(struct request *);
-/* One of these two follows when all of a request's transfers have been added. */
+/* One of these three follows when all of a request's transfers have been added. */
 void hand_over(struct request *, MPI_Request *);
 void wait_and_free(struct request *, MPI_Status *);
+void let_go(struct request *); /* which is freed when it has finished */
 void finished_request(MPI_Request *, const MPI_Status *);
 
 /* A label is a tag, with any of these. */
 #define COLLECTIVE_LABEL (1UL << 61) /* with the count of collective calls, in 31 bits, for a tag */
 #define GROUP_LABEL (COLLECTIVE_LABEL | 1UL << 31) /* for the library's own messages among only some of the ranks */
 #define SYNCHRONOUS_LABEL WAKES_RECEIVER
+#define RECEIPT_LABEL (1UL << 62) /* for the answer to a synchronous send */
+#define WINDOW_LABEL (WAKES_RECEIVER | RECEIPT_LABEL | COLLECTIVE_LABEL) /* for accesses, which arrive in MPI_COMM_WORLD whatever their window */
 extern int world_rank, world_size;
 void join_world(void);
 void add_send(struct request *, struct data, int rank, uint64_t label, bool copies_now);
 void add_receive(struct request *, struct data, int rank, int64_t label); /* which may be MPI_ANY_SOURCE and MPI_ANY_TAG */
 bool cancel_receive(struct request *);
 bool probe(struct communicator *, int rank, int tag, bool waits, MPI_Status *);
+bool has_mail(void); /* whether a standstill has brought any since the last exchange */
 void flush_sends(void);
 /* This is the same, but does not wait for those for which the job has no memory. */
 void offer_sends(void);
+bool send_accesses(void); /* those to windows, which are held back too. It reports whether there were any. */
 void exchange(enum until);
 enum { TRANSFERS_AHEAD = 32 }; /* which this adds to those that it is given */
 long exchange_transfers(struct transfer[], int count, enum until, long unasked_tests);
@@ -195,3 +203,5 @@ MPI_Aint write_views_together(struct access, MPI_Comm);
 
 /* MPI_Op_create for Open MPI's Fortran, whose function takes Fortran's handle of the datatype. */
 MPI_Fint twinstep_fortran_operation(MPI_User_function *, int commutes);
+/* MPI_Win_get_attr for the same, which gets values where C gets addresses. */
+void twinstep_fortran_window_attribute(MPI_Win, int key, MPI_Aint *value);

@@ -1,9 +1,7 @@
 /* Copies between arrays of a datatype and their bytes with no gaps. */
 #include "library.h"
 
-/* Copies the first bytes of an array of this datatype to or from their packed form. */
-static void walk(char *array, MPI_Datatype handle, char *packed, MPI_Aint bytes, bool packing) {
-	const struct type *t = type_of(handle);
+void walk(char *array, const struct type *t, char *packed, MPI_Aint bytes, bool packing) {
 	for (; bytes > 0; array += extent_of(t))
 		for (const struct run *r = t->runs; r < t->runs + t->run_count && bytes > 0; r++) {
 			MPI_Aint n = is_dense(t) || bytes < r->bytes ? bytes : r->bytes;
@@ -12,8 +10,8 @@ static void walk(char *array, MPI_Datatype handle, char *packed, MPI_Aint bytes,
 		}
 }
 
-void pack(const void *from, MPI_Datatype type, void *packed, MPI_Aint bytes) { walk((char *)from, type, packed, bytes, true); }
-void unpack(const void *packed, MPI_Aint bytes, void *to, MPI_Datatype type) { walk(to, type, (char *)packed, bytes, false); }
+void pack(const void *from, MPI_Datatype type, void *packed, MPI_Aint bytes) { walk((char *)from, type_of(type), packed, bytes, true); }
+void unpack(const void *packed, MPI_Aint bytes, void *to, MPI_Datatype type) { walk(to, type_of(type), (char *)packed, bytes, false); }
 
 void check_room(MPI_Aint bytes, MPI_Aint room) {
 	if (bytes > room) stop("a message of %ld bytes is longer than the buffer that receives it", bytes);

@@ -15,12 +15,14 @@ static void free_request(struct request *r) {
 
 void finish_one(struct request *r) {
 	if (--r->unfinished > 0) return;
-	if (r->finish) r->finish(r->work), free(r->work);
-	r->state = DONE;
+	if (r->finish) r->finish(r->work);
+	free(r->work), r->work = NULL, r->state = DONE;
 	if (r->freed) free_request(r);
 }
 
 void hand_over(struct request *r, MPI_Request *handle) { finish_one(r), ADD(handle, REQUEST, r); }
+
+void let_go(struct request *r) { r->freed = true, finish_one(r); }
 
 void wait_and_free(struct request *r, MPI_Status *status) {
 	MPI_Request handle;
@@ -48,10 +50,12 @@ static bool is_enough(bool needs_all, int n, const MPI_Request requests[]) {
 	return count_in(WAITING, n, requests) == 0 || (!needs_all && count_in(DONE, n, requests) > 0);
 }
 
+static void await(struct request *r, bool is_awaited) { (r->carrier ?: r)->awaited = is_awaited; }
+
 static void exchange_for(enum until until, int n, const MPI_Request requests[]) {
-	EACH(n) request_of(requests[i])->awaited = true;
+	EACH(n) await(request_of(requests[i]), true);
 	exchange(until);
-	EACH(n) request_of(requests[i])->awaited = false;
+	EACH(n) await(request_of(requests[i]), false);
 }
 
 static void wait_for_all(int n, const MPI_Request requests[]) {

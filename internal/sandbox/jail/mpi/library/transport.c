@@ -8,9 +8,11 @@
 #include <stdatomic.h>
 #include <unistd.h>
 
-/* The kernel's tag is a label, with the receiver's context in bits 32 to 60. A receipt answers a synchronous send. */
-#define RECEIPT_LABEL (1UL << 62)
+/* The kernel's tag is a label, with the receiver's context in bits 32 to 60. */
 #define TAG_BITS 0xffffffffUL
+
+static bool is_access(uint64_t tag) { return tag & RECEIPT_LABEL && tag & COLLECTIVE_LABEL; }
+static bool needs_receipt(uint64_t tag) { return tag & SYNCHRONOUS_LABEL && !is_access(tag); }
 
 enum {
 	MAX_SENDS = 1024,
@@ -105,7 +107,7 @@ static void finish_receive(struct part *p) {
 	check_room(t->moved, t->size);
 	if (p->packed) unpack(p->packed, t->moved, p->data.buffer, p->data.type);
 	if (!(t->tag & (COLLECTIVE_LABEL | RECEIPT_LABEL))) set_status(&p->request->status, sender, t->tag & TAG_BITS, t->moved);
-	if (t->tag & SYNCHRONOUS_LABEL) add_send(p->request, (struct data){0}, sender, RECEIPT_LABEL | (t->tag & TAG_BITS), false);
+	if (needs_receipt(t->tag)) add_send(p->request, (struct data){0}, sender, RECEIPT_LABEL | (t->tag & TAG_BITS), false);
 	finish_part(p);
 }
 
@@ -129,10 +131,11 @@ static bool send_beside_listener(struct part *p) {
 
 void add_send(struct request *r, struct data data, int rank, uint64_t label, bool copies_now) {
 	int peer = r->comm->reach.members[rank];
+	const int *contexts = (is_access(label) ? communicator(MPI_COMM_WORLD) : r->comm)->contexts;
 	copies_now |= peer == world_rank || (data.count > 0 && data.count * type_of(data.type)->size <= EAGER_BYTES);
-	struct part *p = new_part(r, (struct transfer){SENDS, peer, label | (uint64_t)r->comm->contexts[peer] << 32}, data, copies_now);
+	struct part *p = new_part(r, (struct transfer){SENDS, peer, label | (uint64_t)contexts[peer] << 32}, data, copies_now);
 	if (p->packed) pack(data.buffer, p->data.type, p->packed, p->transfer.size);
-	if (label & SYNCHRONOUS_LABEL) add_receive(r, (struct data){0}, rank, RECEIPT_LABEL | (label & TAG_BITS));
+	if (needs_receipt(label)) add_receive(r, (struct data){0}, rank, RECEIPT_LABEL | (label & TAG_BITS));
 	if (peer != world_rank) {
 		if (send_beside_listener(p)) return finish_part(p);
 		held.transfers[sends.count] = p->transfer;
@@ -185,7 +188,8 @@ void add_receive(struct request *r, struct data data, int rank, int64_t label) {
 bool cancel_receive(struct request *r) {
 	EACH_LINK(receives) {
 		if ((*link)->request != r || (*link)->transfer.mask == UINT64_MAX) continue;
-		if ((*link)->transfer.tag & (RECEIPT_LABEL | COLLECTIVE_LABEL)) lacks("MPI_Cancel for a synchronous send or a collective call");
+		uint64_t tag = (*link)->transfer.tag;
+		if (tag & (RECEIPT_LABEL | COLLECTIVE_LABEL) && !is_access(tag)) lacks("MPI_Cancel for a synchronous send, a collective call or a one-sided one");
 		finish_part(take(&receives, link));
 		return true;
 	}
@@ -194,8 +198,8 @@ bool cancel_receive(struct request *r) {
 
 enum purpose { TO_FLUSH, TO_OFFER, TO_AWAIT };
 
-/* Makes the system call. */
-static void call_kernel(enum until until, enum purpose purpose, struct transfer *peek) {
+/* Makes the system call. It reports whether the receives have left more to do: messages to send, or the next access to look for. */
+static bool call_once(enum until until, enum purpose purpose, struct transfer *peek) {
 	static struct transfer transfers[MAX_TRANSFERS];
 	struct transfer *t = transfers;
 	check_alone(), in_exchange = pthread_self();
@@ -233,9 +237,16 @@ static void call_kernel(enum until until, enum purpose purpose, struct transfer 
 		else held.transfers[staying++] = *t, link = &(*link)->next;
 	}
 	set_held(staying);
-	while (arrived.first) finish_receive(take(&arrived, &arrived.first));
-	if (sends.count > staying) offer_sends();
+	bool has_served = false;
+	while (arrived.first) has_served |= is_access(arrived.first->transfer.tag), finish_receive(take(&arrived, &arrived.first));
+	return has_served || sends.count > staying;
 }
+
+static void call_kernel(enum until until, enum purpose purpose, struct transfer *peek) {
+	for (bool again = call_once(until, purpose, peek); again;) again = call_once(ALL_FINISHED, TO_OFFER, NULL);
+}
+
+bool has_mail(void) { return news.has_mail; }
 
 void flush_sends(void) {
 	if (sends.first) call_kernel(ALL_FINISHED, TO_FLUSH, NULL);
@@ -246,6 +257,7 @@ void offer_sends(void) {
 }
 
 static void exchange_and_peek(enum until until, struct transfer *peek) {
+	if (send_accesses() && until == ONE_FINISHED) return; /* since one may have finished meanwhile */
 	if (until == STANDSTILL && answers_test_itself(peek)) return;
 	if (world_size > 1) call_kernel(until, TO_AWAIT, peek);
 	else if (until != STANDSTILL) stop("the program waits for a message that nobody has sent, or that nobody receives, and it has one rank: start it with mpirun -np N");

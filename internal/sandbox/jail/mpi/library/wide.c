@@ -7,7 +7,7 @@
 #include "library.h"
 
 #if MPI_VERSION >= 4
-enum { MAX_ARGUMENTS = 12 };
+enum { MAX_ARGUMENTS = 13 };
 
 static int narrowed(const char *name, MPI_Count count) {
 	if (count != (int)count) stop("the program gave %s a count of %lld, and this MPI takes none above 2^31", name, (long long)count);
@@ -24,18 +24,19 @@ static int call_narrow(const char *name, int (*function)(), const char *letters,
 		for (int rank = 0; is_array && rank < (letters[i] == 'l' ? c->group.size : peer_count(c)); rank++) narrow[i][rank] = narrowed(name, ((MPI_Count *)given[i])[rank]);
 		a[i] = letters[i] == 'n' && (i == 0 || (void *)given[i - 1] != MPI_IN_PLACE) ? narrowed(name, given[i]) : is_array || letters[i] == 'o' ? (long)narrow[i] : given[i];
 	}
-	int result = function(a[0], a[1], a[2], a[3], a[4], a[5], a[6], a[7], a[8], a[9], a[10], a[11]);
+	int result = function(a[0], a[1], a[2], a[3], a[4], a[5], a[6], a[7], a[8], a[9], a[10], a[11], a[12]);
 	EACH(count) if (letters[i] == 'o') *(MPI_Count *)given[i] = narrow[i][0];
 	return result;
 }
 
 #define WIDE(Name, letters) \
-	int wide_##Name(long, long, long, long, long, long, long, long, long, long, long, long) __asm__("MPI_" #Name "_c"); \
-	int wide_##Name(long a, long b, long c, long d, long e, long f, long g, long h, long i, long j, long k, long l) { \
-		return call_narrow("MPI_" #Name "_c", (int (*)())MPI_##Name, letters, (long[]){a, b, c, d, e, f, g, h, i, j, k, l}); \
+	int wide_##Name(long, long, long, long, long, long, long, long, long, long, long, long, long) __asm__("MPI_" #Name "_c"); \
+	int wide_##Name(long a, long b, long c, long d, long e, long f, long g, long h, long i, long j, long k, long l, long m) { \
+		return call_narrow("MPI_" #Name "_c", (int (*)())MPI_##Name, letters, (long[]){a, b, c, d, e, f, g, h, i, j, k, l, m}); \
 	}
 #define WITH_REQUEST(Name, name, letters) WIDE(Name, letters) WIDE(I##name, letters ".")
 #define SEND(Name, name) WITH_REQUEST(Name, name, ".n...c") WIDE(Name##_init, ".n...c.")
+#define ACCESS(Name, name, letters) WIDE(Name, letters) WIDE(R##name, letters ".")
 #define MOVE(name, letters) WIDE(File_##name, letters) WIDE(File_i##name, letters)
 #define EVERY_MOVE(verb) MOVE(verb, "..n..") MOVE(verb##_all, "..n..") MOVE(verb##_at, "...n..") MOVE(verb##_at_all, "...n..") WIDE(File_##verb##_ordered, "..n..")
 
@@ -48,6 +49,8 @@ WITH_REQUEST(Scatterv, scatterv, ".rr..n..c") WITH_REQUEST(Allgatherv, allgather
 WITH_REQUEST(Alltoallw, alltoallw, ".aa..aa.c") WITH_REQUEST(Reduce, reduce, "..n...c") WITH_REQUEST(Allreduce, allreduce, "..n..c")
 WITH_REQUEST(Scan, scan, "..n..c") WITH_REQUEST(Exscan, exscan, "..n..c") WITH_REQUEST(Reduce_scatter_block, reduce_scatter_block, "..n..c")
 WITH_REQUEST(Reduce_scatter, reduce_scatter, "..l..c") WIDE(Reduce_local, "..n..") EVERY_MOVE(read) EVERY_MOVE(write)
+ACCESS(Put, put, ".n...n..") ACCESS(Get, get, ".n...n..") ACCESS(Accumulate, accumulate, ".n...n...") ACCESS(Get_accumulate, get_accumulate, ".n..n...n...")
+WIDE(Win_create, "..n...") WIDE(Win_allocate, ".n....") WIDE(Win_allocate_shared, ".n....") WIDE(Win_shared_query, "...o.")
 WIDE(Type_contiguous, "n..") WIDE(Type_vector, "nnn..") WIDE(Type_create_hvector, "nn...") WIDE(Type_create_resized, "....")
 WIDE(Type_get_extent, "...") WIDE(Type_get_true_extent, "...")
 

@@ -46,7 +46,7 @@ program calls
   call MPI_Comm_size(MPI_COMM_WORLD, ranks, e)
   call MPI_Comm_get_name(MPI_COMM_SELF, text, i, e)
   print *, n, flag, rank, ranks, trim(text), i, e, MPI_Wtime() >= 0
-  if (command_argument_count() > 0) call MPI_Intercomm_merge(MPI_COMM_WORLD, flag, none, e)
+  if (command_argument_count() > 0) call MPI_Comm_join(0, none, e)
   call MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_TAG_UB, extent, flag, e)
   print *, flag, extent >= 32767 .and. extent <= huge(1)
 

@@ -11,7 +11,7 @@
 enum { N = 6000 };
 
 static void sums(FILE *out, int rank, int size) {
-	static double values[N], results[7][N];
+	static double values[N], results[10][N];
 	int counts[size];
 	MPI_Request request;
 	for (int i = 0; i < N; i++) values[i] = 1.0 / (3 + 7 * rank + i % 97);
@@ -21,7 +21,11 @@ static void sums(FILE *out, int rank, int size) {
 	MPI_Scan(values, results[3], 90, MPI_DOUBLE, MPI_SUM, W), MPI_Exscan(values, results[4], 90, MPI_DOUBLE, MPI_SUM, W);
 	memcpy(results[5], values, sizeof values), MPI_Reduce_scatter(MPI_IN_PLACE, results[5], counts, MPI_DOUBLE, MPI_SUM, W);
 	MPI_Reduce_scatter_block(values, results[6], 90, MPI_DOUBLE, MPI_SUM, W);
-	for (int i = 0; i < 7 * N; i++) fprintf(out, "%a\n", results[i / N][i % N]);
+	MPI_Comm own, link;
+	MPI_Comm_split(W, rank > 0, 0, &own), MPI_Intercomm_create(own, 0, W, rank == 0, 0, &link);
+	MPI_Reduce(values, results[7], 90, MPI_DOUBLE, MPI_SUM, rank ? 0 : MPI_ROOT, link), MPI_Allreduce(values, results[8], 90, MPI_DOUBLE, MPI_SUM, link);
+	MPI_Reduce(values, results[9], 90, MPI_DOUBLE, MPI_SUM, rank == 0 ? 1 : rank == 2 ? MPI_ROOT : MPI_PROC_NULL, link);
+	for (int i = 0; i < 10 * N; i++) fprintf(out, "%a\n", results[i / N][i % N]);
 }
 
 static volatile sig_atomic_t caught;
@@ -90,7 +94,7 @@ int main(int argc, char **argv) {
 	}
 	if (rank == 1 && !strcmp(argv[1], "abort")) MPI_Abort(W, 7);
 	if (rank == 1 && !strcmp(argv[1], "leave")) exit(argc > 2 ? atoi(argv[2]) : 0);
-	if (!strcmp(argv[1], "window")) MPI_Win_create(line, 1, 1, MPI_INFO_NULL, W, &(MPI_Win){0});
+	if (!strcmp(argv[1], "window")) MPI_Win_allocate_shared(1, 1, MPI_INFO_NULL, W, &(void *){0}, &(MPI_Win){0});
 	if (!strcmp(argv[1], "threads")) threads(rank);
 	if (!strcmp(argv[1], "killed")) killed();
 	sprintf(name, "rank-%d", rank);

@@ -1,5 +1,5 @@
 /* Preloaded, this answers the calls of library/jail.h with no jail. Messages pass through shared memory in the order in which they come.
- * It knows no standstill, and takes a wait of 10 ms for one. */
+ * It knows no standstill, and takes a wait of 10 ms for one. An access to a window, whose tag has the three highest bits, needs none. */
 #define _GNU_SOURCE
 #include "../library/jail.h"
 #include <dlfcn.h>
@@ -74,7 +74,7 @@ static long exchange(struct transfer *all, long count, enum until until) {
 		int awaited = 0, finished = 0, woken = false;
 		for (struct transfer *t = all; t < all + count; t++) {
 			if (t->flags & AWAITED) awaited++, finished += (t->flags & FINISHED) != 0;
-			woken |= is_still && (t->flags & (SENDS | FINISHED)) == FINISHED && t->tag & WAKES_RECEIVER;
+			woken |= (is_still || t->tag >> 61 == 7) && (t->flags & (SENDS | FINISHED)) == FINISHED && t->tag & WAKES_RECEIVER;
 		}
 		if (woken || until == STANDSTILL || finished == awaited || (until == ONE_FINISHED && finished > 0)) return pthread_mutex_unlock(&world->lock);
 	}

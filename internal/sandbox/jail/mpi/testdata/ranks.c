@@ -1,62 +1,6 @@
-/* "ranks SEED ROUNDS" makes random calls among its ranks. Each writes what it got to a file of its own, which must
- * be the same with every MPI. So no result depends on who comes first, and every sum is exact. */
-#include "types.h"
+/* Random calls within one group. */
+#include "random.h"
 #include <complex.h>
-#include <stdarg.h>
-#include <stdio.h>
-#include <string.h>
-
-enum { N = 1 << 17, MOST = 64 };
-static int from[N], to[N], rank, size;
-static MPI_Comm comm;
-static FILE *out;
-
-#ifdef OPEN_MPI
-enum { IS_OPEN_MPI = 1 };
-#else
-enum { IS_OPEN_MPI = 0 };
-#endif
-
-#define EACH(count) for (int i = 0; i < count; i++)
-#define IGNORED MPI_STATUS_IGNORE
-
-/* Prints a digest of all that may have been received, and forgets that. */
-static void show(const char *format, ...) {
-	unsigned long digest = 0;
-	va_list arguments;
-	va_start(arguments, format);
-	EACH(N) digest = digest * 1000003 + to[i];
-	vfprintf(out, format, arguments), fprintf(out, " as %d of %d: %lx\n", rank, size, digest), fflush(out);
-	EACH(N) to[i] = (i + 3 * rank) % 5 - 1;
-}
-
-static void show_status(MPI_Status *s, MPI_Datatype type) {
-	int count, elements;
-	MPI_Get_count(s, type, &count), MPI_Get_elements(s, type, &elements);
-	fprintf(out, "source %d, tag %d, count %d, elements %d\n", s->MPI_SOURCE, s->MPI_TAG, count, elements);
-}
-
-/* A random datatype, and how many ints it has and spans. It never reaches more than MARGIN before its start. */
-static MPI_Datatype type;
-static int ints, span;
-enum { MARGIN = 64 };
-#define FROM (from + MARGIN)
-#define TO (to + MARGIN)
-
-static void pick_type(void) {
-	MPI_Aint lower, extent;
-	type = some_type(pick(3)), MPI_Type_commit(&type);
-	MPI_Type_size(type, &ints), MPI_Type_get_extent(type, &lower, &extent);
-	ints /= sizeof(int), span = extent / sizeof(int);
-}
-
-/* Calls either form. */
-#define EITHER(Name, name, ...) do { \
-	MPI_Request request; \
-	if (pick(2)) MPI_##Name(__VA_ARGS__, comm); \
-	else MPI_I##name(__VA_ARGS__, comm, &request), MPI_Wait(&request, IGNORED); \
-	show(#name); \
-} while (0)
 
 static void collective(void) {
 	int n = pick(4), root = pick(size), in_place = pick(3) == 0, counts[MOST], at[MOST], pairs[MOST], pair_ints[MOST], plain_at[MOST], bytes_at[MOST], plain_bytes_at[MOST];
@@ -80,12 +24,6 @@ static void collective(void) {
 	case 9: MPI_Alltoallw(FROM, pair_ints, plain_bytes_at, plain_types, TO, pairs, bytes_at, types, comm), show("alltoallw"); break; /* Open MPI 4.1 crashes in the other form */
 	case 10: EITHER(Bcast, bcast, rank == root ? from : to, N, MPI_INT, root);
 	}
-}
-
-/* Composes the maps x -> a x + b, which do not commute. A gap lies between a and b. */
-static void compose(void *left, void *right, int *count, MPI_Datatype *unused) {
-	unsigned (*f)[3] = left, (*g)[3] = right;
-	EACH(*count) g[i][2] += g[i][0] * f[i][2], g[i][0] *= f[i][0];
 }
 
 static void reduction(void) {
@@ -303,10 +241,7 @@ static void large_file(void) {
 }
 
 int main(int argc, char **argv) {
-	char name[32];
-	MPI_Init(&argc, &argv), MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-	sprintf(name, "rank-%d", rank), out = fopen(name, "w");
-	EACH(N) from[i] = 1000000 * rank + i;
+	begin(&argc, &argv);
 	for (int ranks = 1; ranks <= MOST; ranks++)
 		for (int dimensions = 1; dimensions <= 5; dimensions++) {
 			int sizes[5] = {0, dimensions > 3 && ranks % 6 == 0 ? 2 : 0};
@@ -315,8 +250,7 @@ int main(int argc, char **argv) {
 	large_file();
 	EACH(atoi(argv[2])) {
 		MPI_Group group;
-		seed = 100000 * atoi(argv[1]) + i, comm = MPI_COMM_WORLD;
-		MPI_Barrier(comm), MPI_Comm_rank(comm, &rank), MPI_Comm_size(comm, &size), fprintf(out, "round %d\n", i);
+		begin_round(argv, i);
 		if ((comm = some_communicator()) == MPI_COMM_NULL) continue;
 		MPI_Comm_rank(comm, &rank), MPI_Comm_size(comm, &size), MPI_Comm_compare(comm, MPI_COMM_WORLD, to + N - 1), MPI_Comm_group(comm, &group), show_group(group);
 		pick_type(), collective(), reduction(), messages();
