@@ -117,6 +117,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |
 | [An MPI of many ranks, with few system calls](mpi-library.md) | Three calls in place of six for each iteration of MITgcm's solver. |
 | [A standstill fetches the sends that MPI holds back](held-sends.md) | A rank that sleeps after `MPI_Isend` no longer keeps its receiver waiting. |
+| [Intercommunicators, and windows that the target serves](one-sided.md) | XIOS 2 and 3 run, with no change to the jail. |
 | [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
 | [Generated code runs on sealed pages](generated-code.md) | Seals are no part of a state, and one rule keeps every copy true. numba, JAX, PyTorch and Julia run. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |

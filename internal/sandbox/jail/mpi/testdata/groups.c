@@ -68,8 +68,8 @@ static int pick_root(void) {
 }
 
 static void collective(void) {
-	int n = pick(4), root = pick_root(), more = n > 0, counts[MOST], at[MOST], pairs[MOST], pair_ints[MOST], plain_at[MOST], bytes_at[MOST], plain_bytes_at[MOST];
-	MPI_Datatype types[MOST], plain_types[MOST]; /* the real libraries may hang if only one group sends nothing */
+	int n = pick(4), root = pick_root(), counts[MOST], at[MOST], pairs[MOST], pair_ints[MOST], plain_at[MOST], bytes_at[MOST], plain_bytes_at[MOST];
+	MPI_Datatype types[MOST], plain_types[MOST];
 	EACH(MOST / 4) {
 		counts[i] = pick(4), at[i] = 4 * (remote - 1 - i) + pick(2), pairs[i] = (rank * i + n) % 4, pair_ints[i] = pairs[i] * ints, plain_at[i] = 3 * i * ints;
 		bytes_at[i] = at[i] * span * sizeof(int), plain_bytes_at[i] = plain_at[i] * sizeof(int), types[i] = type, plain_types[i] = MPI_INT;
@@ -82,9 +82,9 @@ static void collective(void) {
 	case 4: /* Open MPI 4.1 fails if the two groups give different datatypes. */
 		EITHER(Scatterv, scatterv, FROM, counts, at, type, TO, counts[rank] * (IS_OPEN_MPI ? 1 : ints), IS_OPEN_MPI ? type : MPI_INT, root);
 		break;
-	case 5: EITHER(Allgather, allgather, FROM, (n + more * side) * ints, MPI_INT, TO, n + more * !side, type); break;
+	case 5: EITHER(Allgather, allgather, FROM, (n + side) * ints, MPI_INT, TO, n + !side, type); break;
 	case 6: EITHER(Allgatherv, allgatherv, FROM, counts[rank], type, TO, counts, at, type); break;
-	case 7: EITHER(Alltoall, alltoall, FROM, n + more * side, type, TO, (n + more * !side) * ints, MPI_INT); break;
+	case 7: EITHER(Alltoall, alltoall, FROM, n + side, type, TO, (n + !side) * ints, MPI_INT); break;
 	case 8: EITHER(Alltoallv, alltoallv, FROM, pairs, at, type, TO, pair_ints, plain_at, MPI_INT); break;
 	case 9: MPI_Alltoallw(FROM, pair_ints, plain_bytes_at, plain_types, TO, pairs, bytes_at, types, comm), show("alltoallw"); break;
 	case 10: EITHER(Bcast, bcast, root == MPI_ROOT ? from : to, N, MPI_INT, root); break;
