@@ -206,6 +206,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The ledger keeps indexes, and reviews recalls only when that could change one](stalls-in-the-ledger.md) | The loss of an owner's 40 workers reads the pending recalls once, and not 40 times. |
 | [Many batches stand in line, and share their rankings](many-batches.md) | 10,000 batches run as fast as one, and `status` takes the leader 20 ms. |
 | [Labs share the fleet by fair queueing](lab-shares.md) | A lab with one batch gets half of the fleet beside one with eight, against a tenth. |
+| [A new machine must outlive its owner's dead ones](crash-loops.md) | A machine that keeps dying under new names costs 4 to 8 extra runs, against 27 to 33, and is named. |
 | [A small or urgent batch overtakes long runs](overtaking.md) | Beside a night of long runs, the worst of five small batches takes 3.6 times its limit, against 13. |
 | [The last short jobs start first, and the queues drain](draining-queues.md) | A simulated batch of short runs ends 0.6 s over its ideal, in place of 1.4. |
 | [The scheduler sees only views, and is three packages](scheduler-views.md) | It read 383 fields of records under the lock, and now reads none. |

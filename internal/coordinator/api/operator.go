@@ -70,7 +70,7 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		for _, status := range resp.Workers {
 			w := l.Worker(status.Worker.Id)
-			standing := w.Standing()
+			standing := standingOf(w, present)
 			status.State, status.Reason, status.Running = standing.State, standing.Reason, uint32(len(w.Queue()))
 			status.LostTrust = !w.Trusted && w.ReplaysFrom > 0 // which is set when a worker is trusted
 			for _, h := range w.Queue() {

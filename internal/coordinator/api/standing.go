@@ -122,7 +122,8 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 		for _, w := range l.Workers() {
 			pause()
 			if status := listed[w.Owner]; status != nil {
-				addStanding(status, w, w.Standing())
+				addStanding(status, w, standingOf(w, present))
+				status.CrashLoop = status.CrashLoop || present.InCrashLoop[w.Id]
 				if l.MayWork(w) && !w.Trusted {
 					status.OnlineSlots += present.Slots[w.Id]
 				}
@@ -130,6 +131,15 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 		}
 	})
 	return &resp, nil
+}
+
+// standingOf adds to a worker's logged standing what only the leader knows.
+func standingOf(w *ledger.Worker, present *ledgerpb.ListPresentResponse) roster.Standing {
+	standing := w.Standing()
+	if standing.State == roster.Active && present.InCrashLoop[w.Id] {
+		standing.State, standing.Reason = roster.Limited, "crash-loop"
+	}
+	return standing
 }
 
 func addStanding(sum *pb.OwnerStatus, w *ledger.Worker, standing roster.Standing) {

@@ -72,15 +72,22 @@ func (l *Leadership) KeepChronicle(ctx context.Context) {
 func (l *Leadership) muster() error {
 	var count *pb.SlotCount
 	var missing []*pb.MissingParty
+	var crashLoops []string
 	_, err := l.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
 		if d.KnowsWhoIsOnline(len(l.peers)) {
-			count, missing = l.slots.sum(time.Now()), d.MissingParties()
+			count, missing, crashLoops = l.slots.sum(time.Now()), d.MissingParties(), d.CrashLoops()
 		}
 	})
 	if count != nil {
 		count.AtMs = time.Now().UnixMilli()
 		next := extended(l.chronicle.Load(), count, missing)
 		next.Clones = l.nameClones(l.clones.recent(time.Now()))
+		for _, owner := range crashLoops {
+			if _, known := slices.BinarySearch(l.chronicle.Load().GetCrashLoops(), owner); !known {
+				l.log.Warn("an owner's new machines keep dying before they end a run, so its next ones get little work", "owner", owner)
+			}
+		}
+		next.CrashLoops = crashLoops
 		l.chronicle.Store(next)
 	}
 	return err

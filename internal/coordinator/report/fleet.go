@@ -49,6 +49,10 @@ func FleetNotices(fleet *pb.GetFleetResponse, clock Clock) (notices []string) {
 		names := someOf(fleet.Clones, func(w *pb.ClonedWorker) string { return w.Owner + "/" + w.Name })
 		notices = append(notices, "Cloned: "+names+". Two machines with one key lose each other's runs. Have the copy of the worker's directory removed from one.")
 	}
+	if len(fleet.CrashLoops) > 0 {
+		names := someOf(fleet.CrashLoops, func(owner string) string { return owner })
+		notices = append(notices, "Crash loop: new machines of "+names+" keep dying before they end a run, so the next ones get little work. Have their owner look at why.")
+	}
 	return notices
 }
 

@@ -20,6 +20,9 @@ func (s *Scheduler) Present() map[uint32]uint32 { return s.current().Present() }
 // Muster is that, with what else is known of those workers.
 func (s *Scheduler) Muster() *ledgerpb.ListPresentResponse { return s.current().Muster() }
 
+// CrashLoops returns the owners whose new machines keep dying, by name.
+func (s *Scheduler) CrashLoops() []string { return s.current().CrashLoops() }
+
 // MissingParties returns them without their dates, the largest first.
 func (s *Scheduler) MissingParties() []*pb.MissingParty { return s.current().MissingParties() }
 

@@ -466,7 +466,9 @@ type ListPresentResponse struct {
 	// The slots of each worker that the leader counts as present, by id.
 	Slots map[uint32]uint32 `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For those that have any: how many of their runs are set aside.
-	SetAside      map[uint32]uint32 `protobuf:"bytes,2,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SetAside map[uint32]uint32 `protobuf:"bytes,2,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The new machines that have died in an owner's crash loop, and those that get little work because of it.
+	InCrashLoop   map[uint32]bool `protobuf:"bytes,3,rep,name=in_crash_loop,json=inCrashLoop,proto3" json:"in_crash_loop,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *ListPresentResponse) GetSlots() map[uint32]uint32 {
 func (x *ListPresentResponse) GetSetAside() map[uint32]uint32 {
 	if x != nil {
 		return x.SetAside
+	}
+	return nil
+}
+
+func (x *ListPresentResponse) GetInCrashLoop() map[uint32]bool {
+	if x != nil {
+		return x.InCrashLoop
 	}
 	return nil
 }
@@ -760,17 +769,21 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"left_bytes\x18\x03 \x01(\x04R\tleftBytes\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\x04 \x01(\x04R\tblobBytes\"\x14\n" +
-	"\x12ListPresentRequest\"\xa4\x02\n" +
+	"\x12ListPresentRequest\"\xbf\x03\n" +
 	"\x13ListPresentResponse\x12E\n" +
 	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x12O\n" +
-	"\tset_aside\x18\x02 \x03(\v22.twinstep.ledger.ListPresentResponse.SetAsideEntryR\bsetAside\x1a8\n" +
+	"\tset_aside\x18\x02 \x03(\v22.twinstep.ledger.ListPresentResponse.SetAsideEntryR\bsetAside\x12Y\n" +
+	"\rin_crash_loop\x18\x03 \x03(\v25.twinstep.ledger.ListPresentResponse.InCrashLoopEntryR\vinCrashLoop\x1a8\n" +
 	"\n" +
 	"SlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a;\n" +
 	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a>\n" +
+	"\x10InCrashLoopEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"0\n" +
 	"\x12ListRunningRequest\x12\x1a\n" +
 	"\battempts\x18\x01 \x03(\x04R\battempts\"\xd4\x03\n" +
 	"\x13ListRunningResponse\x12K\n" +
@@ -812,7 +825,7 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
@@ -827,51 +840,53 @@ var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*PeekResponse)(nil),         // 10: twinstep.ledger.PeekResponse
 	nil,                          // 11: twinstep.ledger.ListPresentResponse.SlotsEntry
 	nil,                          // 12: twinstep.ledger.ListPresentResponse.SetAsideEntry
-	nil,                          // 13: twinstep.ledger.ListRunningResponse.RunningEntry
-	nil,                          // 14: twinstep.ledger.ListRunningResponse.NodesEntry
-	nil,                          // 15: twinstep.ledger.ListRunningResponse.OfflineEntry
-	(*v1.SlotCount)(nil),         // 16: twinstep.v1.SlotCount
-	(*v1.Capacity)(nil),          // 17: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 18: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 19: twinstep.v1.Printed
-	(*v1.Running)(nil),           // 20: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 21: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 22: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 23: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 24: twinstep.v1.ListWaitsResponse
+	nil,                          // 13: twinstep.ledger.ListPresentResponse.InCrashLoopEntry
+	nil,                          // 14: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 15: twinstep.ledger.ListRunningResponse.NodesEntry
+	nil,                          // 16: twinstep.ledger.ListRunningResponse.OfflineEntry
+	(*v1.SlotCount)(nil),         // 17: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 18: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 19: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 20: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 21: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 22: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 23: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 24: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 25: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	16, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	17, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
 	2,  // 2: twinstep.ledger.RelayResponse.offers:type_name -> twinstep.ledger.Offer
-	17, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	18, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	18, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	19, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
 	4,  // 5: twinstep.ledger.Heartbeat.uplink:type_name -> twinstep.ledger.Uplink
 	11, // 6: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
 	12, // 7: twinstep.ledger.ListPresentResponse.set_aside:type_name -> twinstep.ledger.ListPresentResponse.SetAsideEntry
-	13, // 8: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
-	14, // 9: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	15, // 10: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
-	19, // 11: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	20, // 12: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	20, // 13: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
-	0,  // 14: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	5,  // 15: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	21, // 16: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	22, // 17: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	7,  // 18: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	9,  // 19: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	1,  // 20: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	6,  // 21: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	23, // 22: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	24, // 23: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	8,  // 24: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	10, // 25: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 8: twinstep.ledger.ListPresentResponse.in_crash_loop:type_name -> twinstep.ledger.ListPresentResponse.InCrashLoopEntry
+	14, // 9: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	15, // 10: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	16, // 11: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
+	20, // 12: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	21, // 13: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	21, // 14: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
+	0,  // 15: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	5,  // 16: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	22, // 17: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	23, // 18: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	7,  // 19: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	9,  // 20: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 21: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	6,  // 22: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	24, // 23: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	25, // 24: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	8,  // 25: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	10, // 26: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -886,7 +901,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -804,7 +804,7 @@ type WorkerStatus struct {
 	// One word: active, limited or barred. An active worker that is not connected is offline.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it is barred (convicted, quarantined, suspended, revoked) or limited (removed,
-	// drained, doubted, no-weight, drift, timeouts).
+	// drained, doubted, no-weight, drift, timeouts, crash-loop).
 	Reason string `protobuf:"bytes,130,opt,name=reason,proto3" json:"reason,omitempty"`
 	Slots  uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Attempts that it has not committed yet.
@@ -1562,8 +1562,10 @@ type OwnerStatus struct {
 	// The slots that its workers offer now.
 	OnlineSlots uint32 `protobuf:"varint,40,opt,name=online_slots,json=onlineSlots,proto3" json:"online_slots,omitempty"`
 	// How many of its workers have these standings.
-	Limited       uint32 `protobuf:"varint,130,opt,name=limited,proto3" json:"limited,omitempty"`
-	Barred        uint32 `protobuf:"varint,131,opt,name=barred,proto3" json:"barred,omitempty"`
+	Limited uint32 `protobuf:"varint,130,opt,name=limited,proto3" json:"limited,omitempty"`
+	Barred  uint32 `protobuf:"varint,131,opt,name=barred,proto3" json:"barred,omitempty"`
+	// Its new machines keep dying before they end a run, so the next ones get little work.
+	CrashLoop     bool `protobuf:"varint,900,opt,name=crash_loop,json=crashLoop,proto3" json:"crash_loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1654,13 @@ func (x *OwnerStatus) GetBarred() uint32 {
 		return x.Barred
 	}
 	return 0
+}
+
+func (x *OwnerStatus) GetCrashLoop() bool {
+	if x != nil {
+		return x.CrashLoop
+	}
+	return false
 }
 
 // SetOwnerRequest changes the fields that are set.
@@ -2327,7 +2336,7 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"c\n" +
 	"\x12ListOwnersResponse\x120\n" +
 	"\x06owners\x18\x01 \x03(\v2\x18.twinstep.v1.OwnerStatusR\x06owners\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc4\x02\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xe4\x02\n" +
 	"\vOwnerStatus\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.twinstep.v1.OwnerR\x05owner\x12\x18\n" +
 	"\avouched\x18\x02 \x01(\x04R\avouched\x12\x16\n" +
@@ -2336,7 +2345,9 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x06drifts\x18\a \x01(\rR\x06drifts\x12!\n" +
 	"\fonline_slots\x18( \x01(\rR\vonlineSlots\x12\x19\n" +
 	"\alimited\x18\x82\x01 \x01(\rR\alimited\x12\x17\n" +
-	"\x06barred\x18\x83\x01 \x01(\rR\x06barredJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b)\x10*R\tconvictedR\asuspectR\abenchedR\fwindow_slots\"(\n" +
+	"\x06barred\x18\x83\x01 \x01(\rR\x06barred\x12\x1e\n" +
+	"\n" +
+	"crash_loop\x18\x84\a \x01(\bR\tcrashLoopJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b)\x10*R\tconvictedR\asuspectR\abenchedR\fwindow_slots\"(\n" +
 	"\x12ListPartiesRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"`\n" +
 	"\x13ListPartiesResponse\x12,\n" +

@@ -328,8 +328,10 @@ type GetFleetResponse struct {
 	// Oldest first, for up to a day. The last is of the present.
 	Slots []*SlotCount `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
 	// The largest first.
-	Missing       []*MissingParty `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
-	Clones        []*ClonedWorker `protobuf:"bytes,3,rep,name=clones,proto3" json:"clones,omitempty"`
+	Missing []*MissingParty `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	Clones  []*ClonedWorker `protobuf:"bytes,3,rep,name=clones,proto3" json:"clones,omitempty"`
+	// The owners whose new machines keep dying before they end a run.
+	CrashLoops    []string `protobuf:"bytes,900,rep,name=crash_loops,json=crashLoops,proto3" json:"crash_loops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *GetFleetResponse) GetMissing() []*MissingParty {
 func (x *GetFleetResponse) GetClones() []*ClonedWorker {
 	if x != nil {
 		return x.Clones
+	}
+	return nil
+}
+
+func (x *GetFleetResponse) GetCrashLoops() []string {
+	if x != nil {
+		return x.CrashLoops
 	}
 	return nil
 }
@@ -1314,11 +1323,13 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x12SlotHoursLeftEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x11\n" +
-	"\x0fGetFleetRequest\"\xa8\x01\n" +
+	"\x0fGetFleetRequest\"\xca\x01\n" +
 	"\x10GetFleetResponse\x12,\n" +
 	"\x05slots\x18\x01 \x03(\v2\x16.twinstep.v1.SlotCountR\x05slots\x123\n" +
 	"\amissing\x18\x02 \x03(\v2\x19.twinstep.v1.MissingPartyR\amissing\x121\n" +
-	"\x06clones\x18\x03 \x03(\v2\x19.twinstep.v1.ClonedWorkerR\x06clones\"\xcc\x01\n" +
+	"\x06clones\x18\x03 \x03(\v2\x19.twinstep.v1.ClonedWorkerR\x06clones\x12 \n" +
+	"\vcrash_loops\x18\x84\a \x03(\tR\n" +
+	"crashLoops\"\xcc\x01\n" +
 	"\tSlotCount\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\rR\arunning\x12\x18\n" +

@@ -80,8 +80,8 @@ func LocalWorker(out *terminal.Output, s worker.Status) error {
 }
 
 // ownerStanding words an owner's standing in the terms of a worker's.
-func ownerStanding(o *pb.Owner) (state, reason string) {
-	switch {
+func ownerStanding(s *pb.OwnerStatus) (state, reason string) {
+	switch o := s.Owner; {
 	case o.GetSuspended():
 		return "barred", "suspended"
 	case o.GetDoubted():
@@ -90,6 +90,8 @@ func ownerStanding(o *pb.Owner) (state, reason string) {
 		return "limited", "no-weight"
 	case o.GetRecallsDue() > 0:
 		return "limited", "in-doubt"
+	case s.CrashLoop:
+		return "limited", "crash-loop"
 	}
 	return "active", ""
 }
@@ -100,13 +102,13 @@ var Owners = View[*pb.OwnerStatus]{
 	headers: []string{"OWNER", "PARTY", "STATE", "REASON", "WORKERS", "LIMITED", "BARRED", "SLOTS", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "WRONG-IN-A-PAIR"},
 	cells: func(s *pb.OwnerStatus) []any {
 		o := s.Owner
-		state, reason := ownerStanding(o)
+		state, reason := ownerStanding(s)
 		return []any{o.GetName() + map[bool]string{true: " (interchangeable)"}[o.GetInterchangeable()], o.GetParty(), coloured(state), reason, o.GetWorkers(), s.Limited, s.Barred, s.OnlineSlots, s.Vouched, s.Faults,
 			s.Drifts, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, o.GetWrongResults() + o.GetSharedWrongRoots()}
 	},
 	json: func(s *pb.OwnerStatus) any {
 		o := s.Owner
-		state, reason := ownerStanding(o)
+		state, reason := ownerStanding(s)
 		return struct {
 			Name             string  `json:"name"`
 			State            string  `json:"state"`

@@ -53,6 +53,7 @@ func (b *Budget) risk() float64 {
 type Owner struct {
 	view.Owner
 	Budget
+	crashLoop
 	MetAt time.Duration
 	// The jobs that it owes a root, and that any of its machines may take.
 	Legacies Legacies
@@ -235,6 +236,7 @@ func (s *State) SetBudgets(elapsed time.Duration) {
 		p.Workers, p.Owners, p.Newcomers.lost, p.Lapsed = p.Workers[:0], p.Owners[:0], p.Newcomers.lost*kept, p.Lapsed*kept
 	}
 	for _, o := range s.Owners {
+		s.weighCrashLoop(o)
 		o.Replayed, o.MostShown = o.Replayed*remembered, max(o.MostShown*remembered, o.ShownSlots())
 		o.Offered, o.Known, o.Favoured, o.lost, o.Confirmed = 0, false, false, o.lost*kept, o.Confirmed*kept
 	}

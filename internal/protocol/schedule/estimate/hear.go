@@ -59,6 +59,7 @@ func (s *State) hearProgress(w *Worker, p *pb.Progress) (news bool) {
 		return false
 	}
 	if len(p.Prefix.GetOutline()) > len(a.Prefix.GetOutline()) {
+		w.handsOn = w.handsOn || a.Interchangeable && a.Prefix != nil
 		a.Prefix, a.SignedTo = p.Prefix, trace.Prefix(p.Prefix.Outline).LastState(a.Job.Spec)
 	}
 	grown := s.hearAside(w, a, p)
@@ -165,6 +166,9 @@ func (s *State) HearWorker(w *Worker, node uint32, beat *ledgerpb.Heartbeat) (ne
 			w.Present, w.LeftAt, w.Owner.Leaver = false, s.Now, w
 		}
 		return true
+	}
+	if w.joinedAt == 0 {
+		s.noteJoining(w)
 	}
 	c := beat.Capacity
 	slots := int(min(max(c.GetSlots(), 1), MaxSlots))

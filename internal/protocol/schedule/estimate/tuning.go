@@ -111,6 +111,16 @@ const (
 // A lab that cannot use its turns may later make up for its share of this many runs on every slot.
 const wavesOfCredit = 2
 
+// Crash loops.
+const (
+	// An owner is judged by this many of its latest new machines.
+	newcomersJudged = 8
+	// So many deaths in turn make one, or one fewer if the lives were this brief.
+	deathsInTurn, briefLife = 3, time.Minute
+	// It is forgotten this long after the last machine came.
+	crashLoopLasts = time.Hour
+)
+
 // Overtaking.
 const (
 	// A batch is small beside a run that takes this many times as long as all of the batch would.

@@ -132,6 +132,7 @@ func (s *State) updateAttempt(a *Attempt) {
 	s.Stir(w.Party)
 	if s.MarkStale(w); !a.held {
 		a.held, a.Timing, a.Began, a.Since, a.queuedFor, a.settled = true, s.Timing(a.Job), s.Now, s.Now, 2*Lead, a.FoundWrong()
+		s.noteFirstGrant(w)
 		a.expectedCost = Scale(a.Timing.Run(a.Job), Cores(a.Job))
 		a.Download.Staged = a.Id >= s.firstGrant && slices.Contains(w.Capacity.GetStaged(), a.Job.Batch)
 		if a.Id < s.firstGrant && a.Granted() {

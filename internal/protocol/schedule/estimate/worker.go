@@ -28,6 +28,7 @@ type Worker struct {
 	Node                  uint32 // that it is connected to; 0 until this leader hears of it
 	HeardAt               time.Duration
 	Slots                 int
+	newcomer
 	traffic
 
 	view.Worker
@@ -178,7 +179,7 @@ func (s *State) Count(w *Worker, job *Job, load float64, left time.Duration, urg
 
 // Working reports whether a worker is online, and neither draining nor kept from work.
 func (s *State) Working(w *Worker) bool {
-	return w.Present && !w.draining && w.MayWork
+	return w.Present && !w.draining && w.MayWork && s.Now >= w.WaitsUntil
 }
 
 // Wants reports whether a worker has a place for another attempt. A young batch
@@ -188,7 +189,7 @@ func (s *State) Wants(w *Worker, young bool) bool {
 	switch {
 	case !s.Working(w) || !w.WithinBudget():
 		return false
-	case w.Suspect && !w.Trusted:
+	case w.GetsOneRun() && !w.Trusted:
 		return w.Queued == 0
 	case w.Queued < w.Slots:
 		return true
@@ -200,9 +201,11 @@ func (s *State) Wants(w *Worker, young bool) bool {
 	return w.Cover < time.Duration(w.Slots)*s.Ahead && w.Queued < maxQueuedPerSlot*w.Slots || young && !w.Trusted && w.Front < leads && w.Urgent < UrgentPerSlot*w.Slots
 }
 
-// UsableSlots is one for a suspect worker, whatever it offers.
+// GetsOneRun reports whether a worker has only one at a time, whatever it offers.
+func (w *Worker) GetsOneRun() bool { return w.Suspect || w.IsOnProbation() }
+
 func (w *Worker) UsableSlots() int {
-	if w.Suspect {
+	if w.GetsOneRun() {
 		return 1
 	}
 	return w.Slots

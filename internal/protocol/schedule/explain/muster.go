@@ -48,8 +48,16 @@ func (s Status) Present() map[uint32]uint32 {
 
 // Muster is [Status.Present], with what else the leader knows of those workers.
 func (s Status) Muster() *ledgerpb.ListPresentResponse {
-	m := &ledgerpb.ListPresentResponse{Slots: s.Present(), SetAside: map[uint32]uint32{}}
+	m := &ledgerpb.ListPresentResponse{Slots: s.Present(), SetAside: map[uint32]uint32{}, InCrashLoop: map[uint32]bool{}}
+	for _, o := range s.Owners {
+		for _, w := range o.Dead {
+			m.InCrashLoop[w.Id] = true
+		}
+	}
 	for _, w := range s.Active {
+		if w.Present && w.IsOnProbation() {
+			m.InCrashLoop[w.Id] = true
+		}
 		for _, a := range w.Queue {
 			if a.SetAside && w.Present {
 				m.SetAside[w.Id]++
@@ -57,4 +65,15 @@ func (s Status) Muster() *ledgerpb.ListPresentResponse {
 		}
 	}
 	return m
+}
+
+// CrashLoops returns the owners whose new machines keep dying, by name.
+func (s Status) CrashLoops() (owners []string) {
+	for name, o := range s.Owners {
+		if len(o.Dead) > 0 {
+			owners = append(owners, name)
+		}
+	}
+	slices.Sort(owners)
+	return owners
 }

@@ -91,7 +91,7 @@ func (s *Scheduler) overtakeOn(workers []*estimate.Worker, job *estimate.Job, gr
 	from := s.Rand.IntN(len(workers))
 	for i := range min(len(workers), estimate.MaxSearch) {
 		w := workers[(from+i)%len(workers)]
-		if s.Looks++; !s.Working(w) || w.Suspect || !w.WithinBudget() || w.GrantedAt == s.Now || w.OvertakenIn == s.Plans {
+		if s.Looks++; !s.Working(w) || w.GetsOneRun() || !w.WithinBudget() || w.GrantedAt == s.Now || w.OvertakenIn == s.Plans {
 			continue
 		}
 		if way, ok := s.WayFor(w, job); ok {

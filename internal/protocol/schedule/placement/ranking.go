@@ -198,7 +198,7 @@ func (s *Scheduler) contendWith(q *estimate.Queue, r *ranking, p *estimate.Party
 		if s.putsOffCheck(q, w, r.job) {
 			untilRoom = estimate.Longest
 		}
-		if way, ok := s.WayFor(w, r.job); ok && slots > 0 && w.WithinBudget() && !w.Suspect {
+		if way, ok := s.WayFor(w, r.job); ok && slots > 0 && w.WithinBudget() && !w.GetsOneRun() {
 			free, slots = append(free, slot{finish: way.Wait + run + run/runPerOvertaking, run: run}), slots-1
 		}
 		free = s.appendSlots(free, w, r.job, slots, untilRoom, run, q.Urgent)

@@ -14,6 +14,7 @@ const meanings = {
   drift: "It sums in another order, or failed an admission test. It gets no runs of that program until it passes again.",
   doubted: "Its owner vouched for a wrong result that a drift may explain. It still works, and its results get more checks until the operator reinstates the owner.",
   "no-weight": "Its party has no weight, so it gets no work until the operator declares its slots.",
+  "crash-loop": "Its owner's new machines keep dying before they end a run. A new one waits until it has outlived them, and then gets one run.",
   drained: "The operator has it finish what it holds.",
   quarantined: "The operator has taken its work away, and its word no longer counts.",
   suspended: "Its owner is suspended, by the operator or for vouching for a wrong result.",
