@@ -138,6 +138,7 @@ every_cheat_against_every_other() { GOGC=1000 TWINSTEP_THOROUGH=1 go test -timeo
 search_three() { go test -timeout 80m ./internal/protocol/ledger -run Search -search three; }
 search_closings() { go test -timeout 80m ./internal/protocol/ledger -run SearchEvery -search closings; }
 search_hurried() { go test -timeout 80m ./internal/protocol/ledger -run SearchEvery -search hurried; }
+search_parts() { go test -timeout 80m ./internal/protocol/ledger -run SearchEveryOrderOfMoves -search parts; }
 search_legs() { go test -timeout 80m ./internal/protocol/ledger -run Search -search legs; }
 
 random_entries() { go test -timeout 80m ./internal/protocol/ledger -run NoOrderOfEntries -entry-seeds 10000; }

@@ -26,9 +26,10 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Deliver an executable's output from the root](delivery.md) | The nodes write 12.5 MB for a job, against 132. |
 | [A checker runs pieces side by side, from hints](hints.md) | 100 jobs on an idle fleet take 1.38 run times, against 2.07 (simulated). |
 | [The first delivers while it is checked](early-delivery.md) | The worst of 20 such batches takes 2.07 without hints, against 2.51. |
+| [Both sides sign first, and then send one state between them](one-state.md) | A dispute moves one state over both links, and a liar that leaves after it has signed is convicted. |
 | [The quicker link sends an output, or a dispute's state](quicker-link.md) | A machine at 2 Mbit/s no longer doubles a batch's time. `thin_uplinks` takes 2.16, against 2.71 (simulated). |
 | [Which quick reactions pay](quick-reactions.md) | A check beside a dispute with a convict gained 0.19 on `thin_uplinks`, and was taken back, since cheats got its runs. Five other reactions gained 0.08 or less (simulated). |
-| [The lab waits for a machine that has left a dispute](leaving-a-dispute.md) | An old fault, and no regression: the simulated large night has a mean of 1.60, and would have 1.46. |
+| [The lab waits for a machine that has left a dispute](leaving-a-dispute.md) | An old fault, and no regression: the simulated large night had a mean of 1.59. It has 1.45, now that such a machine is bypassed. |
 | [A small batch's last checks are dealt](dealing.md) | 36 jobs on 12 slots have a ratio of 1.01, against 1.17 (simulated), with a proof of 2*s*. |
 | [A step function has short stretches at both ends](checks-before-acceptance.md) | The referee takes 128 steps of a night's job, against 639. |
 | [A job runs to its exit, and a state's place decides its stretch](run-to-the-exit.md) | 2 rounds whatever the bound, against 5 to 9. |

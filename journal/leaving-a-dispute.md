@@ -39,7 +39,8 @@ Both bypass the absent side in an executable's dispute, once the other side has 
 
 The second is better, since a mere restart then costs no replay. It must wait for the other side's answer. A witness is called only once nobody is asked, so an earlier bypass would end `wait` before the verdict.
 
-**Neither is in the product yet.** The change came too late for an independent attempt to break it.
+**The second is in the product,** as `holdsUpVerdict`. Written again, it took the mean of 200 seeds from 1.59 to 1.45, and the worst from 6.9 to 2.2. It also acts if both sides have left.
+A trusted witness that has left is replaced after the same time, with no suspicion. So whoever can cut trusted workers off uses up a job's four witnesses sooner than before.
 
 ## The hard nights
 
@@ -61,4 +62,4 @@ The second is better, since a mere restart then costs no replay. It must wait fo
 
 ## What stands in the way
 
-The options do nothing if both sides have left, if no trusted worker can run the job, or for a step function. A liar that stays online and keeps silent also still gets its whole time. We did not read the seeds that remain above 2.
+The rule does nothing if no trusted worker can run the job, or for a step function. A liar that stays online and keeps silent also still gets its whole time. We did not read the seeds that remain above 2.

@@ -25,6 +25,8 @@ On real processes, 30 jobs with 5 MB of output took 17 s on two machines, and 14
 
 ## Disputes
 
+This rule has since been [replaced](one-state.md) by the first option below.
+
 | option | |
 | --- | --- |
 | Both sides sign first, and the referee then fetches the chunks from either. | Not built. It changes the answer's format, the worker and the referee. It would also spare the bytes that the slower side sends meanwhile. |

@@ -70,9 +70,12 @@ func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 
 // reply answers from a trace, which may be nil. Whatever goes wrong, the worst
 // that it says is "unavailable".
-func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore.Trace) ending {
-	disk := w.spool(ctx)
-	answer, states, err := w.prove(ctx, a, from, disk)
+func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore.Trace, earlier answerBlobs) ending {
+	if earlier.isAtHand(a.Ask.Question) {
+		return w.offer(a)
+	}
+	disk := answerBlobs{Spool: w.spool(ctx)}
+	answer, states, err := w.compose(ctx, a, from, &disk)
 	if ctx.Err() != nil {
 		disk.Close()
 		return w.stopped(a.ID)
@@ -83,13 +86,32 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	w.finishAnswer(a.Task, a.Ask, answer)
 	return func(time.Time) {
 		w.tally.answers++
-		if w.planner.Replied(a.ID, answer, states) && content.IsBlob(answer.Chunks) {
+		if w.planner.Replied(a.ID, answer, states) && (content.IsBlob(answer.Chunks) || len(answer.Parts) > 0) {
 			w.freeSpool(a.Trace)
 			w.spools[a.Trace] = disk
 		} else {
 			disk.Close()
 		}
 	}
+}
+
+// compose returns an answer, and the states that go with it. Its other blobs are left on the disk.
+func (w *worker) compose(ctx context.Context, a workerside.Reply, from *tracestore.Trace, disk *answerBlobs) (*pb.Answer, [][]byte, error) {
+	part := a.Ask.Question.GetPart()
+	if part != nil { // a restart has lost it
+		a.Ask = &pb.Ask{Attempt: a.Ask.Attempt, Serial: a.Ask.Serial, Root: a.Ask.Root, Question: trace.StepOf(a.Ask.Question)}
+	}
+	answer, states, err := w.prove(ctx, a, from, disk.Spool)
+	if err == nil {
+		err = cut(a.Ask.Question, answer, states, disk.Spool)
+	}
+	switch disk.parts = answer.GetParts(); {
+	case err != nil || part == nil || answer.Unavailable:
+		return answer, states, err
+	case !disk.has(part):
+		return nil, nil, errors.New("the state has come out otherwise than before")
+	}
+	return &pb.Answer{Chunks: part}, nil, nil
 }
 
 func (w *worker) unavailable(ask *pb.Ask, why error) *pb.Answer {

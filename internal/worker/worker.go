@@ -45,7 +45,6 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	blobpiece "github.com/twinstep/twinstep/internal/storage/piece"
 	"github.com/twinstep/twinstep/internal/storage/quota"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/cache"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -217,7 +216,7 @@ type worker struct {
 	allowed map[workerside.ID]chan<- uint64 // for the work that waits for memory
 	planned chan struct{}                   // closed by the next plan, for the runs that stand aside; or nil
 	traces  map[workerside.ID]*tracestore.Trace
-	spools  map[workerside.ID]*spool.Spool // by trace: the chunks of its latest answer
+	spools  map[workerside.ID]answerBlobs // by trace
 	pieces  map[pieceID]*piece
 	stream  *stream // nil between nodes
 	tally   tally
@@ -239,7 +238,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 		allowed: make(map[workerside.ID]chan<- uint64),
 		traces:  make(map[workerside.ID]*tracestore.Trace),
 		pieces:  make(map[pieceID]*piece),
-		spools:  make(map[workerside.ID]*spool.Spool),
+		spools:  make(map[workerside.ID]answerBlobs),
 	}
 	w.inputs = cache.New(cache.Config{Dir: filepath.Join(cfg.Dir, inputsDir), Find: up.Find, InPlace: cfg.InPlace, Make: w.copyOutput, Needs: w.cacheNeeds, SpareBytes: cfg.diskForCache(), Log: cfg.Log})
 	w.ctx, w.quit = context.WithCancel(ctx)
@@ -366,10 +365,10 @@ func (w *worker) do(action workerside.Action) {
 	case workerside.Probe:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.probe(ctx, a) })
 	case workerside.Reply:
-		from := w.traces[a.Trace]
-		w.begin(a.ID, func(ctx context.Context) ending { return w.reply(ctx, a, from) })
+		from, blobs := w.traces[a.Trace], w.spools[a.Trace]
+		w.begin(a.ID, func(ctx context.Context) ending { return w.reply(ctx, a, from, blobs) })
 	case workerside.Upload:
-		from, disk := w.traces[a.Trace], w.spools[a.Trace]
+		from, disk := w.traces[a.Trace], w.spools[a.Trace].Spool
 		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a, from, disk) })
 	case workerside.Stop:
 		w.stops[a.ID](nil)
@@ -394,7 +393,7 @@ func (w *worker) do(action workerside.Action) {
 }
 
 func (w *worker) freeSpool(trace workerside.ID) {
-	if disk := w.spools[trace]; disk != nil {
+	if disk, ok := w.spools[trace]; ok {
 		disk.Close()
 		delete(w.spools, trace)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -75,8 +76,11 @@ func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
 		var owed []question
 		for _, h := range l.Worker(worker).Held {
 			q := question{h.Id, h.Serial, int64(h.Job.Spec.StateBytes), int64(trace.MaxPackBytes(h.Job.Spec))}
-			if h.Question.GetKind() == pb.QuestionKind_QUESTION_KIND_STATE {
+			switch h.Question.GetKind() {
+			case pb.QuestionKind_QUESTION_KIND_STATE:
 				q.stateBytes, q.packBytes = 0, int64(trace.MaxSnapshotBytes(h.Job.Spec, h.Question.LastState))
+			case pb.QuestionKind_QUESTION_KIND_STEP, pb.QuestionKind_QUESTION_KIND_PART:
+				q.stateBytes, q.packBytes = 0, int64(h.Question.Part.GetSize())
 			}
 			if game.Awaited(h.Attempt) && q.creditBytes() > 0 {
 				owed, wanted = append(owed, q), true
@@ -157,12 +161,12 @@ func workerOf(uploader string) (id uint32, isWorker bool) {
 	return uint32(n), err == nil
 }
 
-// hasSentBlobsOf reports whether the worker has uploaded every blob that its answer names, but for those that the other side has.
+// hasSentBlobsOf reports whether the worker has uploaded every blob that its answer names, unless that is to come later.
 func (a *attendee) hasSentBlobsOf(answer nodeside.Answer) bool {
-	if a.peer.Owner == game.Referee {
-		return true // the node's own pool writes straight to the store
+	if a.peer.Owner == game.Referee { // the node's own pool writes straight to the store
+		return true
 	}
-	return !slices.ContainsFunc(answer.Blobs(), func(c *pb.Content) bool {
-		return !answer.IsKept(c) && (!content.Valid(c) || !a.account.hasSent(content.Digest(c)))
+	return referee.Defers(answer.Ask.GetQuestion(), answer.Answer) || !slices.ContainsFunc(content.AnswerBlobs(answer.Answer), func(c *pb.Content) bool {
+		return !content.Valid(c) || !a.account.hasSent(content.Digest(c))
 	})
 }

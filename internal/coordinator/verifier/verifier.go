@@ -158,22 +158,17 @@ func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter entrance) (s si
 // finding may go straight to the log.
 func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer, party string) (*pb.Finding, error) {
 	enter := b.lines.toJudge(party, memoryToExamine(answer.Task.Spec, answer.Ask.Question))
-	c := referee.Case{Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate}
-	c.Load = func(state *pb.Content) ([]byte, error) {
-		if answer.IsKept(state) {
-			return b.blobs.Read(ctx, state)
-		}
-		return b.blobs.ReadUpload(state)
-	}
-	if answer.Ask.Question.GetKind() == pb.QuestionKind_QUESTION_KIND_SECTION {
+	c := referee.Case{Job: trace.Job{Task: answer.Task}, Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate, Load: b.blobs.ReadUpload}
+	switch kind := answer.Ask.Question.GetKind(); {
+	case referee.Defers(answer.Ask.Question, answer.Answer):
+		return referee.Receive(c)
+	case kind == pb.QuestionKind_QUESTION_KIND_PART && !answer.Unavailable:
+		return b.takeSupply(ctx, answer, party)
+	case kind == pb.QuestionKind_QUESTION_KIND_SECTION:
 		b.ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c.Accused = l.Accused(r, answer.Ask) })
 	}
 	if referee.RunsProgram(answer.Ask.Question) {
-		finding, err := b.judgeByRunning(ctx, answer, c, enter)
-		if err != nil {
-			return nil, err
-		}
-		return finding, b.share(ctx, answer, finding)
+		return b.judgeByRunning(ctx, answer, c, answer.Chunks, enter)
 	}
 	leave, err := enter(ctx)
 	if err != nil {
@@ -182,23 +177,24 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from ident
 	defer leave()
 	disk := b.blobs.Spool(ctx)
 	defer disk.Close()
-	c.Job = trace.Job{Task: answer.Task, Disk: disk}
+	c.Job.Disk = disk
 	finding, _, err := referee.Examine(ctx, nil, c)
 	if err != nil {
 		return nil, err
 	}
-	return finding, b.secure(ctx, answer.Answer, finding, nil, disk)
+	return finding, b.secure(ctx, content.PackBlobs(answer.Answer), finding, nil, disk)
 }
 
-// judgeByRunning is Judge for an answer that takes the program and the job's inputs.
-func (b *Verifier) judgeByRunning(ctx context.Context, answer nodeside.Answer, c referee.Case, enter entrance) (*pb.Finding, error) {
+// judgeByRunning is Judge for an answer that takes the program, the job's inputs, and perhaps a pack of chunks.
+func (b *Verifier) judgeByRunning(ctx context.Context, answer nodeside.Answer, c referee.Case, chunks *pb.Content, enter entrance) (*pb.Finding, error) {
 	s, err := b.sit(ctx, answer.Task.Spec, enter)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { s.leave() }()
 	c.Job = s.job(answer.Task)
-	finding, output, err := examine(ctx, s.program.Examine, c, answer.Held)
+	examiner := referee.Examiner(s.program.Examine).OnChunks(chunks)
+	finding, output, err := examine(ctx, examiner, c, answer.Held)
 	if finding.GetUnavailable() && !answer.Unavailable && (len(answer.Task.Spec.Files) > 0 || answer.Task.Spec.Bundle.GetSoftware() != nil || answer.Task.Spec.Leg != nil) {
 		// A chunk may be missing because this node's copy of an input has rotted.
 		if err := b.mendInputs(ctx, answer.Task.Spec); err != nil {
@@ -207,7 +203,7 @@ func (b *Verifier) judgeByRunning(ctx context.Context, answer nodeside.Answer, c
 		s.disk.Close()
 		s.disk = b.blobs.Spool(ctx)
 		c.Job = s.job(answer.Task)
-		finding, output, err = examine(ctx, s.program.Examine, c, answer.Held)
+		finding, output, err = examine(ctx, examiner, c, answer.Held)
 	}
 	if errors.Is(err, program.ErrUnfit) {
 		b.findCause(ctx, s, answer, err)
@@ -219,7 +215,7 @@ func (b *Verifier) judgeByRunning(ctx context.Context, answer nodeside.Answer, c
 		b.log.Error("cannot judge an answer, so nobody is blamed; try `twinstep program check`",
 			"attempt", answer.Task.Attempt, "program", hex.EncodeToString(answer.Task.Spec.Program), "reason", finding.Failure)
 	}
-	return finding, b.secure(ctx, answer.Answer, finding, output, s.disk)
+	return finding, b.secure(ctx, []*pb.Content{chunks, answer.Output}, finding, output, s.disk)
 }
 
 // findCause is for an answer on which the program's process failed. A hostile state can
@@ -251,9 +247,9 @@ func (b *Verifier) Secure(ctx context.Context, c *pb.Content) error {
 	return b.blobs.SpreadHint(ctx, c)
 }
 
-// secure makes the blobs that a finding names durable. The store already has the answer's own.
-func (b *Verifier) secure(ctx context.Context, answer *pb.Answer, f *pb.Finding, output []byte, disk pack.Disk) error {
-	evidence, uploaded := f.Ruling.GetEvidence(), content.PackBlobs(answer)
+// secure makes the blobs that a finding names durable. The store already has those that were uploaded.
+func (b *Verifier) secure(ctx context.Context, uploaded []*pb.Content, f *pb.Finding, output []byte, disk pack.Disk) error {
+	evidence := f.Ruling.GetEvidence()
 	if len(output) > 0 {
 		disk = pack.MemoryDisk{string(f.Output.GetSha256()): output}
 	}

@@ -160,3 +160,8 @@ func PackBlobs(a *pb.Answer) (blobs []*pb.Content) {
 	}
 	return blobs
 }
+
+// AnswerBlobs returns all that an answer names.
+func AnswerBlobs(a *pb.Answer) []*pb.Content {
+	return append(slices.DeleteFunc(slices.Clone(a.GetStates()), func(c *pb.Content) bool { return !IsBlob(c) }), PackBlobs(a)...)
+}

@@ -55,7 +55,7 @@ func (g Game) beyondDispute(a, witness *Attempt) bool {
 	if HoldsAccepted(job, a) {
 		return a.Refuted == nil
 	}
-	return prefixStands(a) || Stands(job, a) && !g.mayDispute(a, witness) || Stands(job, a) && (unresponsive(a) || haveMet(job, a, witness))
+	return prefixStands(a) || Stands(job, a) && !g.mayDispute(a, witness) || Stands(job, a) && !beingSupplied(job, a) && (unresponsive(a) || haveMet(job, a, witness))
 }
 
 // overruled reports whether only a trusted replay speaks against an attempt.

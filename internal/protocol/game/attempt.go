@@ -106,6 +106,7 @@ func Held(a *Attempt) bool { return !Is(a, Closed|Finished|Released) }
 // The reasons for which an attempt is asked a question.
 const (
 	Disputing  = ledgerpb.Purpose_PURPOSE_DISPUTE
+	Supplying  = ledgerpb.Purpose_PURPOSE_SUPPLY
 	Delivering = ledgerpb.Purpose_PURPOSE_DELIVERY
 	SpotCheck  = ledgerpb.Purpose_PURPOSE_SPOT_CHECK
 	Witnessing = ledgerpb.Purpose_PURPOSE_WITNESS

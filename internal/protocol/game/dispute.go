@@ -84,7 +84,7 @@ func BothWrong(job *Job, left, right *Attempt) bool {
 // tiedUp reports whether an attempt is in a dispute in which an answer is late. It can have no other dispute meanwhile.
 func tiedUp(job *Job, a *Attempt) bool {
 	d := DisputeOf(job, a)
-	return d != nil && (Is(WithID(job.Attempts, d.Left), Bypassed) || Is(WithID(job.Attempts, d.Right), Bypassed))
+	return d != nil && (Is(a, Bypassed) || Is(otherSide(job, d, a), Bypassed)) && !beingSupplied(job, a)
 }
 
 // CanDeliver reports whether a can be expected to hand over its output.
@@ -142,7 +142,7 @@ func (t Turn) playRound(d *pb.Dispute, q *pb.Question) {
 func (t Turn) weigh(a *Attempt, f *pb.Finding) {
 	answer(a, f)
 	t.do(Tell{Attempt: a})
-	for _, state := range FindingContent(f) {
+	for _, state := range EvidenceContent(f.Ruling) {
 		t.do(UseBlob{Content: state})
 	}
 	job, d := t.Job, DisputeOf(t.Job, a)
@@ -153,19 +153,30 @@ func (t Turn) weigh(a *Attempt, f *pb.Finding) {
 	switch next, onLeft, onRight := referee.Compare(job.Spec, a.Question, left.Finding, right.Finding); {
 	case next != nil:
 		t.playRound(d, next)
-	case onLeft == nil && onRight == nil:
-		// One side has evaded the question, and the answers do not show which. A witness decides, from their outlines.
-		t.breakOff(a, abandoned)
+	case left.Finding.Signed != nil && right.Finding.Signed != nil && referee.SameState(a.Question, left.Finding, right.Finding):
+		t.beginSupply(d)
 	default:
-		t.breakOff(a, ruled)
-		t.rule(left, onLeft, len(d.Rounds))
-		t.rule(right, onRight, len(d.Rounds))
-		if BothWrong(job, left, right) {
-			t.end(&pb.Result{
-				Outcome: pb.Outcome_OUTCOME_BOTH_WRONG,
-				Reason:  fmt.Sprintf("both workers were wrong at step %d", trace.InWholeRun(job.Spec, onLeft.Step)),
-			})
-		}
+		t.conclude(d, onLeft, onRight)
+	}
+}
+
+// conclude ends a dispute with the rulings on its step.
+func (t Turn) conclude(d *pb.Dispute, onLeft, onRight *pb.Ruling) {
+	job := t.Job
+	left, right := WithID(job.Attempts, d.Left), WithID(job.Attempts, d.Right)
+	if onLeft == nil && onRight == nil {
+		// One side has evaded the question, and the answers do not show which. A witness decides, from their outlines.
+		t.breakOff(left, abandoned)
+		return
+	}
+	t.breakOff(left, ruled)
+	t.rule(left, onLeft, len(d.Rounds))
+	t.rule(right, onRight, len(d.Rounds))
+	if BothWrong(job, left, right) {
+		t.end(&pb.Result{
+			Outcome: pb.Outcome_OUTCOME_BOTH_WRONG,
+			Reason:  fmt.Sprintf("both workers were wrong at step %d", trace.InWholeRun(job.Spec, onLeft.Step)),
+		})
 	}
 }
 
@@ -191,7 +202,7 @@ func (t Turn) breakOff(a *Attempt, state pb.DisputeState) {
 	d.State = state
 	t.do(Tally{OpenDisputes: -1})
 	for _, side := range sides(t.Job, d) {
-		if side == a || side.Purpose == Disputing { // a witness goes on
+		if t.endSupply(side); side == a || side.Purpose == Disputing || side.Purpose == Supplying { // a witness goes on
 			t.withdraw(side)
 		}
 	}
@@ -203,7 +214,7 @@ func (t Turn) rule(a *Attempt, ruling *pb.Ruling, rounds int) {
 	if ruling == nil || a.StopAfter != 0 && ruling.Step > a.StopAfter { // it may have failed there because it was told to
 		return
 	}
-	if a.Verdict, a.VerdictKind = t.Clerk.Now().Verdict, ruling.Kind; !AtFault(a) {
+	if a.Verdict, a.VerdictKind = t.Clerk.Now().Verdict, ruling.Kind; !AtFault(a) && !a.Silent {
 		if q := referee.SpotCheck(t.Job.Spec, ruling.Step, t.Clerk.Chance().Uint64()); q != nil {
 			t.ask(a, SpotCheck, q)
 		}

@@ -89,7 +89,7 @@ func (t Turn) named(witness *Attempt, ruling *pb.Ruling) {
 	t.dismiss(witness)
 	accused := WithID(t.Job.Attempts, witness.Accuses)
 	if _, ok := t.sectionToName(accused, witness); ok && t.mayTestify(witness, accused) && ruling.GetEvidence().GetTask().GetAttempt() == accused.Id {
-		if Questioned(accused) {
+		if Questioned(accused) || DisputeOf(t.Job, accused) != nil {
 			t.breakOff(accused, abandoned)
 		}
 		t.rule(accused, ruling, 1)

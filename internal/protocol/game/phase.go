@@ -107,7 +107,7 @@ func (g Game) Broken(open bool) string {
 			return "puts a question to an attempt that cannot answer"
 		case Granted(a) && !open:
 			return "has closed with an attempt running"
-		case a.Purpose == Disputing && DisputeOf(job, a) == nil:
+		case (a.Purpose == Disputing || a.Purpose == Supplying || a.Signed != nil) && DisputeOf(job, a) == nil:
 			return "has an attempt in a dispute that is over"
 		}
 	}

@@ -17,7 +17,7 @@ func (t Turn) ask(a *Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
 }
 
 func (t Turn) withdraw(a *Attempt) {
-	for _, state := range FindingContent(a.Finding) {
+	for _, state := range EvidenceContent(a.Finding.GetRuling()) {
 		t.do(ReleaseBlob{Content: state})
 	}
 	if a.Purpose == Naming {
@@ -27,9 +27,13 @@ func (t Turn) withdraw(a *Attempt) {
 	t.do(Tell{Attempt: a})
 }
 
-// FindingContent returns what is kept while a finding waits for the other side's.
+// FindingContent returns the blobs of a dispute that a finding may have the ledger keep.
 func FindingContent(f *pb.Finding) []*pb.Content {
-	return append(EvidenceContent(f.GetRuling()), f.GetKept()...)
+	all := append(EvidenceContent(f.GetRuling()), f.GetPart())
+	for _, heard := range f.GetHeard() {
+		all = append(all, EvidenceContent(heard.Ruling)...)
+	}
+	return all
 }
 
 // EvidenceContent returns what a ruling's evidence needs, besides the job's input and program.
@@ -64,13 +68,12 @@ func (t Turn) Answer(a *Attempt, f *pb.Finding) {
 	}
 	job.Unsure = cmp.Or(job.Unsure, f.GetUnsure())
 	switch {
-	case referee.StandsAlone(f.GetRuling()):
+	case standsAlone(f):
 		t.badProof(a, f.Ruling)
 	case a.Purpose == DeliveringEarly && f.GetFailedCheck() == nil:
 		t.answeredEarly(a, f)
 	case f.GetFailure() != "":
-		t.stopAsking(a) // the worker did answer, so it earns no suspicion
-		t.noteUnanswerable(a, "the referee could not judge its answer: "+f.Failure)
+		t.unjudged(a, f)
 	case f.GetExcuse() != "":
 		t.fallSilent(a)
 		t.noteUnanswerable(a, "it could not answer the referee: "+f.Excuse)
@@ -80,6 +83,8 @@ func (t Turn) Answer(a *Attempt, f *pb.Finding) {
 		t.opened(a, f.Opened)
 	case a.Purpose == Disputing:
 		t.weigh(a, f)
+	case a.Purpose == Supplying:
+		t.supplied(a, f)
 	case a.Purpose == Witnessing:
 		t.witnessed(a, f.Summary)
 	case a.Purpose == Naming:
@@ -107,6 +112,14 @@ func (t Turn) Answer(a *Attempt, f *pb.Finding) {
 	}
 }
 
+func standsAlone(f *pb.Finding) bool { return referee.StandsAlone(f.GetRuling()) }
+
+// unjudged is for an answer on which the program has failed. The worker did answer, so it earns no suspicion.
+func (t Turn) unjudged(a *Attempt, f *pb.Finding) {
+	t.stopAsking(a)
+	t.noteUnanswerable(a, "the referee could not judge its answer: "+f.Failure)
+}
+
 // Silence ends the wait for an answer. If that came and could not be judged, its worker earns no suspicion.
 func (t Turn) Silence(a *Attempt, unjudged bool) {
 	switch t.do(Reconsider{}); {
@@ -122,7 +135,9 @@ func (t Turn) Silence(a *Attempt, unjudged bool) {
 // Bypass lets a job go on without a late answer, while the question stays open. The worker is not penalised, so the
 // leader may do this early. It is logged so that the next leader does not begin the wait again.
 func (t Turn) Bypass(a *Attempt) {
-	bypass(a)
+	if bypass(a); a.Purpose == Supplying {
+		t.askForParts(DisputeOf(t.Job, a), a)
+	}
 	t.do(Reconsider{})
 }
 
@@ -138,6 +153,8 @@ func (t Turn) fallSilent(a *Attempt) {
 }
 
 func (t Turn) stopAsking(a *Attempt) {
-	t.breakOff(a, abandoned)
-	silence(a)
+	if !t.leaveSupply(a) {
+		t.breakOff(a, abandoned)
+		silence(a)
+	}
 }

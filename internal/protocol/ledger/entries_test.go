@@ -104,6 +104,9 @@ func playRandomEntries(t *testing.T, seed uint64) {
 			t.Errorf("%v\n%s", e, debug.Stack())
 		}
 	}()
+	if seed%4 == 3 {
+		y.StateBytes = 9 << 20 // which comes in three parts
+	}
 	restarted := Store{}
 	y.Applied = func(e ledger.Entry, _ ledger.Changes) {
 		if err := y.CheckShortcuts(y.Store); err != nil {

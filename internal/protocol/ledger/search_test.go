@@ -57,6 +57,8 @@ type scope struct {
 	hints bool
 	// The job is the first leg of a longer run, so its record moves when it is accepted.
 	leg bool
+	// A dispute's state comes in two parts. A hostile side may list others, which then fail it.
+	parts bool
 }
 
 // "quick" and "closings" take half a minute of one core each, "three" nine minutes, and "four" many hours.
@@ -64,6 +66,7 @@ var scopes = map[string][]scope{
 	"quick": {
 		{attempts: 2, traces: "TABD"},
 		{attempts: 2, traces: "TABD", bothAtOnce: true},
+		{attempts: 2, traces: "TAD", briefDisputes: true, parts: true},
 		{attempts: 2, traces: "TA", briefDisputes: true, misses: 1, idleDraws: 1},
 		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, reruns: true},
 		{attempts: 3, only: "TAA", briefDisputes: true, strangers: true, misses: 1},
@@ -75,6 +78,11 @@ var scopes = map[string][]scope{
 	"hurried": {
 		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, reruns: true, early: true, hints: true},
 		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, prefixes: 1, meek: true, early: true},
+	},
+	"parts": {
+		{attempts: 2, traces: "TABD", briefDisputes: true, parts: true, bothAtOnce: true, cancels: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, parts: true},
+		{attempts: 3, only: "TAB", briefDisputes: true, strangers: true, parts: true, bothAtOnce: true},
 	},
 	"three": {
 		{attempts: 3, only: "TAB", briefDisputes: true, strangers: true, misses: 1, bothAtOnce: true},
@@ -104,7 +112,7 @@ var scopes = map[string][]scope{
 	},
 }
 
-var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, closings, hurried, legs, three or four")
+var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, closings, hurried, legs, parts, three or four")
 
 // The search plays one job on the real ledger, and tries every move in every position
 // that it reaches. The moves are in this file, and what must hold after each of them is
@@ -468,8 +476,15 @@ func (s *search) movesOf(p *position, a *ledgerpb.Attempt, i int) (moves []move)
 			add("says that the program fails", BlameProgram(a.Id))
 		}
 	case game.Awaited(a):
-		f := r.finding(a.Question)
-		answer("answers", f)
+		f := s.finding(p, a, r)
+		if answer("answers", f); f.Signed != nil && hostile {
+			other := proto.CloneOf(f)
+			other.Signed.Answer.Parts[0].Sha256[0]++
+			answer("answers, and lists another part", other)
+		}
+		if len(f.Heard) > 0 && hostile {
+			answer("has supplied the wrong parts", &pb.Finding{Unavailable: true})
+		}
 		add("falls silent", &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial})
 		if !a.Bypassed && !s.meek {
 			add("is late", &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial})
@@ -486,6 +501,24 @@ func (s *search) movesOf(p *position, a *ledgerpb.Attempt, i int) (moves []move)
 		}
 	}
 	return moves
+}
+
+// finding returns that on the true answer to an attempt's question.
+func (s *search) finding(p *position, a *ledgerpb.Attempt, r *run) *pb.Finding {
+	if a.Purpose == game.Supplying {
+		f := &pb.Finding{Part: a.Question.Part}
+		for _, side := range game.ToBeHeard(p.job, a) {
+			f.Heard = append(f.Heard, s.runs[s.lineup[slices.Index(p.job.Attempts, side)]].finding(side.Signed.Ask.Question))
+		}
+		return f
+	}
+	f := r.finding(a.Question)
+	if !s.parts {
+		return f
+	}
+	answer := &pb.Answer{States: []*pb.Content{{Sha256: f.Summary}}}
+	NameParts(a.Question, answer, 4<<20)
+	return Defer(&pb.Ask{Question: a.Question}, answer, f)
 }
 
 // Every wrong trace is true in its first two sections, and A and B are wrong in the third.
@@ -568,7 +601,7 @@ func (p *position) key() string {
 			a.Prefix.Signature = nil
 		}
 		if a.Finding != nil {
-			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil}
+			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil, Signed: a.Finding.Signed}
 		}
 	}
 	var disputes []uint64

@@ -111,7 +111,7 @@ func Compare(spec *pb.Spec, q *pb.Question, left, right *pb.Finding) (next *pb.Q
 			// The leaves differ, so the last states do, and no mark shows it.
 			return question(digests, stretch), nil, nil
 		}
-	case kind == step && len(l) > 0 && bytes.Equal(l, r):
+	case SameState(q, left, right):
 		// Both sides started the step from the same state, so this step is where their traces first differ.
 		return nil, left.Ruling, right.Ruling
 	case kind == step && !q.Final:

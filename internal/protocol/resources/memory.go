@@ -54,6 +54,12 @@ func ToAnswer(spec *pb.Spec, q *pb.Question) Usage {
 	return Answering(usualRunBytes(spec))
 }
 
+// IsSlight reports whether an answer takes neither a state nor a large input, which is loaded for any answer.
+func IsSlight(spec *pb.Spec, q *pb.Question) bool {
+	const mostInputBytes = 16 << 20
+	return !trace.NeedsState(q) && spec.GetInput().GetSize() <= mostInputBytes
+}
+
 // AnswerBytes returns the memory that is always kept for an answer. An executable's state is not part of that.
 func AnswerBytes(spec *pb.Spec) uint64 {
 	bytes := statesPerAnswer*stateBytes(spec) + inputBytes(spec) + codeBytes(spec)

@@ -28,7 +28,7 @@ func TestAClusterWaitsAsLongAsTheProtocolSays(t *testing.T) {
 }
 
 // A short run of an executable keeps no checkpoint, so a late step takes a whole run to reach, or
-// two on half a core. A question that needs no steps at all has to wait behind that answer.
+// two on half a core. A question that needs no state does not wait behind that answer, and gets no time for it.
 func TestAWorkerThatMustRunAJobAgainToAnswerIsWaitedFor(t *testing.T) {
 	const steps, run = 1000, 4 * time.Minute
 	stage := ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, steps), ledgertest.Spec(ledgertest.Lasting, 1, steps))
@@ -58,8 +58,14 @@ func TestAWorkerThatMustRunAJobAgainToAnswerIsWaitedFor(t *testing.T) {
 		s.Do(s.Answer(slow), s.Answer(eve.Held[1]))
 	}
 	quick := dispute(0)
-	if s.pass(2 * run); slow.Silent || quick.Silent {
-		t.Fatalf("it was not waited for: %v and %v", slow.Attempt, quick.Attempt)
+	if s.pass(timeouts.Answer - time.Second); quick.Silent {
+		t.Fatalf("it was not waited for: %v", quick.Attempt)
+	}
+	if s.pass(timeouts.Answer); !quick.Silent {
+		t.Errorf("a question that needs no state is still waited for: %v", quick.Attempt)
+	}
+	if s.pass(2*run - 2*timeouts.Answer + time.Second); slow.Silent {
+		t.Fatalf("it was not waited for: %v", slow.Attempt)
 	}
 	if s.pass(2 * run); !slow.Silent || !quick.Silent {
 		t.Errorf("it is still waited for: %v and %v", slow.Attempt, quick.Attempt)

@@ -169,8 +169,11 @@ func (r *reader) checkpointBefore(stretch uint64) (checkpoint uint64, ok bool) {
 // ReplayTime returns how long an honest worker may spend on taking steps again in order to answer
 // a question, if it goes as fast as in its run. The leader's patience follows from it.
 func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration {
+	if q.GetKind() == pb.QuestionKind_QUESTION_KIND_PART {
+		q = StepOf(q)
+	}
 	sh, err := shapeOf(spec, q)
-	if err != nil || sh.chunked && !sh.needsSteps() {
+	if err != nil || !NeedsState(q) || sh.chunked && !sh.needsSteps() {
 		return 0
 	}
 	// It may go through the stretch twice: to hash its states, and to learn which chunks the

@@ -111,7 +111,8 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	// and a run's time, the reason for a failure and an excuse are only hints.
 	// An opened state is proved by its prefix, and an heir signs for the whole run.
 	// Only an item of copied has a count of alarms, and that is no part of a task.
-	unsigned := []protoreflect.Name{"inline", "outline", "claims", "run_us", "trace_mib", "failure", "excuse", "opened", "inherits", "alarms_left_out"}
+	// Parts are checked against the blob that they make up, and the answer that brings one signs it.
+	unsigned := []protoreflect.Name{"inline", "outline", "claims", "run_us", "trace_mib", "failure", "excuse", "opened", "inherits", "alarms_left_out", "part", "parts"}
 	for _, test := range []struct {
 		name     string
 		messages []proto.Message

@@ -32,6 +32,8 @@ const (
 	Bypassed = game.Bypassed
 
 	Disputing       = game.Disputing
+	Supplying       = game.Supplying
+	Naming          = game.Naming
 	Delivering      = game.Delivering
 	DeliveringEarly = game.DeliveringEarly
 	SpotCheck       = game.SpotCheck

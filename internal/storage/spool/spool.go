@@ -105,9 +105,10 @@ func (s *Spool) MountWithout(name, local, without string) (*pb.Mount, error) {
 }
 
 // Add lets it open a pack of the lab's files.
-func (s *Spool) Add(p *Input) { s.keep(p.Content, p) }
+func (s *Spool) Add(p *Input) { s.Lend(p.Content, p) }
 
-func (s *Spool) keep(c *pb.Content, blob io.ReaderAt) {
+// Lend lets it open a blob that the caller keeps readable.
+func (s *Spool) Lend(c *pb.Content, blob io.ReaderAt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.blobs[string(c.Sha256)] = blob
@@ -134,7 +135,7 @@ type draft struct {
 }
 
 func (d draft) Keep(c *pb.Content) error {
-	d.spool.keep(c, d.File)
+	d.spool.Lend(c, d.File)
 	return nil
 }
 

@@ -37,6 +37,8 @@ type Table struct {
 	Keyed bool
 	// StartBytes is the size that the start of a leg stands for: see [Weigh].
 	StartBytes uint64
+	// StateBytes is the size that the state of a dispute stands for: see [NameParts].
+	StateBytes uint64
 
 	broken     func(error)
 	entries    uint64
@@ -252,17 +254,41 @@ func (t *Table) LoseTrace(attempt uint64) { t.traceFiles[attempt] = &trace.Memor
 // Answer has an attempt's player answer its question, and the referee examine
 // that. It returns the command that comes of it, or of waiting in vain.
 func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
-	ctx, job, ask := context.Background(), JobOf(h.Task()), h.Ask()
-	answer, _, err := t.prover(h).Reply(ctx, job, ask, t.traceFiles[h.Id])
-	var finding *pb.Finding
-	if err == nil {
-		finding, _, err = referee.Examine(ctx, t.Program, referee.Case{Job: job, Ask: ask, Answer: answer, Accused: t.Accused(t.Store, ask)})
-	}
+	finding, err := t.find(h)
 	if err != nil {
 		return Command(&ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial})
 	}
 	Weigh(h.Job.Spec, finding, t.StartBytes)
 	return Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: finding})
+}
+
+func (t *Table) find(h ledger.Held) (*pb.Finding, error) {
+	ask := h.Ask()
+	if ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_PART {
+		ask = h.Signed.Ask // a player that can still give that answer has its parts
+	}
+	answer, _, err := t.prover(h).Reply(context.Background(), JobOf(h.Task()), ask, t.traceFiles[h.Id])
+	if err != nil {
+		return nil, err
+	}
+	if h.Purpose != game.Supplying || answer.Unavailable {
+		NameParts(ask.Question, answer, t.StateBytes)
+		f, err := t.examine(h, ask, answer)
+		return Defer(ask, answer, f), err
+	}
+	f := &pb.Finding{Part: h.Question.Part}
+	for _, side := range game.ToBeHeard(h.Job, h.Attempt) {
+		heard, err := t.examine(ledger.Held{Attempt: side, Job: h.Job}, side.Signed.Ask, side.Signed.Answer)
+		if f.Heard = append(f.Heard, heard); err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+func (t *Table) examine(h ledger.Held, ask *pb.Ask, answer *pb.Answer) (*pb.Finding, error) {
+	f, _, err := referee.Examine(context.Background(), t.Program, referee.Case{Job: JobOf(h.Task()), Ask: ask, Answer: answer, Accused: t.Accused(t.Store, ask)})
+	return f, err
 }
 
 // Stage returns the command that submits a whole batch. Its jobs are named after

@@ -55,6 +55,27 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, accused *
 	return finding, bill{work, work, size.stateBytes * int64(len(answer.States))}, err
 }
 
+// judge returns the finding on an answer, and the pieces of work that it takes, which may go side by side.
+func (n *node) judge(a nodeside.Answer, speed float64) (*pb.Finding, []time.Duration, error) {
+	if a.Ask.Question.Kind != pb.QuestionKind_QUESTION_KIND_PART || a.Unavailable {
+		f, cost, err := n.examine(a.Task, a.Ask, a.Answer, n.ledger.Accused(n.store(), a.Ask), speed)
+		if f = ledgertest.Defer(a.Ask, a.Answer, f); f.GetSigned() != nil {
+			cost.referee = 0
+		}
+		return f, []time.Duration{cost.referee}, err
+	}
+	f := &pb.Finding{Part: a.Ask.Question.Part}
+	work := []time.Duration{time.Duration(f.Part.GetSize()) * workPerByte}
+	for _, side := range a.ToHear {
+		heard, cost, err := n.examine(side.Task, side.Ask, side.Answer.Answer, nil, speed)
+		if err != nil {
+			return nil, nil, err
+		}
+		f.Heard, work = append(f.Heard, heard), append(work, cost.referee)
+	}
+	return f, work, nil
+}
+
 // cores returns what the node has for the referee's work.
 func (n *node) cores() Machine {
 	if n.replays == nil {

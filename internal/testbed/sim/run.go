@@ -171,28 +171,49 @@ func (w *Worker) stop(id workerside.ID) {
 	})
 }
 
-// reply answers a question.
-func (w *Worker) reply(a workerside.Reply) {
+// compose returns the answer to a question, or nil if there is none, and what that costs.
+func (w *Worker) compose(a workerside.Reply) (*pb.Answer, bill) {
+	ask, part, isPart := a.Ask, a.Ask.Question.Part, a.Ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_PART
+	if isPart && (part == nil || w.hasParts[a.Trace]) {
+		return &pb.Answer{}, bill{uploadedBytes: int64(part.GetSize())}
+	} else if isPart {
+		ask = &pb.Ask{Attempt: ask.Attempt, Serial: ask.Serial, Root: ask.Root, Question: trace.StepOf(ask.Question)}
+	}
 	answer := &pb.Answer{Unavailable: true}
 	if r := w.disk.traces[a.Trace]; r != nil {
 		var err error
-		if answer, _, err = r.Player.Prover(w.auditor.Confess).Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.traceFile); err == nil {
-			answer = r.Defend(a.Ask, answer)
+		if answer, _, err = r.Player.Prover(w.auditor.Confess).Reply(context.Background(), ledgertest.JobOf(a.Task), ask, &r.traceFile); err == nil {
+			answer = r.Defend(ask, answer)
 		}
 		if answer == nil {
-			w.release(a.ID)
-			w.ending(0, func() { w.planner.Stopped(a.ID) })
-			return
+			return nil, bill{}
 		}
 	}
+	_, cost, _ := w.examine(a.Task, ask, answer, nil, w.Speed)
+	if ledgertest.NameParts(ask.Question, answer, uint64(cost.uploadedBytes)); len(answer.Parts) > 0 {
+		w.hasParts[a.Trace], cost.uploadedBytes = true, int64(part.GetSize())
+	}
+	if isPart && !answer.Unavailable {
+		return &pb.Answer{}, cost
+	}
+	return answer, cost
+}
+
+// reply answers a question.
+func (w *Worker) reply(a workerside.Reply) {
+	answer, cost := w.compose(a)
+	if answer == nil {
+		w.release(a.ID)
+		w.ending(0, func() { w.planner.Stopped(a.ID) })
+		return
+	}
 	trace.SignAnswer(w.disk.key, a.Task, a.Ask, answer)
-	_, cost, _ := w.examine(a.Task, a.Ask, answer, nil, w.Speed)
 	making := w.besideRuns(time.Duration(float64(cost.worker) / w.Speed))
 	w.allowForRebuilding(a.Task, making)
 	w.replying[a.ID] = true
 	w.ending(w.upTo(10*time.Millisecond)+making, func() {
 		w.release(a.ID)
-		u := &upload{reply: a.ID, bytes: cost.uploadedBytes, judgedBytes: cost.uploadedBytes - w.outputBytes(a), digest: blobOf(answer, cost.uploadedBytes).GetSha256()}
+		u := &upload{reply: a.ID, bytes: cost.uploadedBytes, judgedBytes: cost.uploadedBytes - w.outputBytes(a)}
 		if u.done = func() { w.planner.Replied(a.ID, answer, nil) }; w.replying[a.ID] {
 			w.upload(u)
 		} else {

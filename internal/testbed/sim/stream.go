@@ -105,17 +105,16 @@ func (s *stream) examine(a nodeside.Answer) {
 		return
 	}
 	n := s.node
-	finding, cost, err := n.examine(a.Task, a.Ask, a.Answer, n.ledger.Accused(n.store(), a.Ask), s.worker.Speed)
+	finding, work, err := n.judge(a, s.worker.Speed)
 	if err != nil {
 		s.conversation.Dropped(a)
 		return
 	}
-	n.later(n.queueCheck(cost.referee), func() {
-		if blob := blobOf(a.Answer, cost.uploadedBytes); blob != nil && !finding.Unavailable && nodeside.OtherSideOwes(n.ledger, a.Ask) {
-			finding.Kept = []*pb.Content{blob}
-		}
-		n.post(a.Found(finding))
-	})
+	var done time.Duration
+	for _, check := range work {
+		done = max(done, n.queueCheck(check))
+	}
+	n.later(done, func() { n.post(a.Found(finding)) })
 }
 
 func (s *stream) order() {
@@ -132,9 +131,7 @@ func (s *stream) order() {
 	if orders != nil {
 		s.carry(&w.process, func() {
 			if w.stream == s {
-				if w.planner.Ordered(w.clock(), w.host.Hear(orders)) {
-					w.spareUploads(orders.NeedNotSend)
-				}
+				w.planner.Ordered(w.clock(), w.host.Hear(orders))
 				w.act()
 			}
 		})

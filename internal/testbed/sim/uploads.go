@@ -1,23 +1,19 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // An upload is some bytes for a worker's uplink, which sends one after another.
 type upload struct {
 	reply              workerside.ID // or None for a hint
 	bytes, judgedBytes int64         // a node must have the latter
-	digest             []byte        // of what the other side of a dispute may send too
 	done               func()
 
 	// Once it has begun.
@@ -33,7 +29,7 @@ func (u *upload) arrived(now time.Duration) int64 {
 
 // upload calls u.done once its bytes are stored.
 func (w *Worker) upload(u *upload) {
-	if u.bytes == 0 || w.home != nil || u.isAmong(w.needNotSend) {
+	if u.bytes == 0 || w.home != nil {
 		u.done()
 	} else if w.uploads = append(w.uploads, u); len(w.uploads) == 1 {
 		w.sendFirst()
@@ -87,28 +83,6 @@ func (w *Worker) dropUpload(reply workerside.ID) *upload {
 		w.sendFirst()
 	}
 	return u
-}
-
-// spareUploads does what the planner would, if the toy's answers had blobs.
-func (w *Worker) spareUploads(needNotSend []*pb.KeptBlob) {
-	w.needNotSend = needNotSend
-	for _, u := range slices.Clone(w.uploads) {
-		if u.isAmong(needNotSend) {
-			w.dropUpload(u.reply).done()
-		}
-	}
-}
-
-func (u *upload) isAmong(kept []*pb.KeptBlob) bool {
-	return slices.ContainsFunc(kept, func(k *pb.KeptBlob) bool { return bytes.Equal(k.Sha256, u.digest) })
-}
-
-// blobOf stands for the blob that an answer would have, if its states were of this size. It is nil for one that would have none.
-func blobOf(answer *pb.Answer, size int64) *pb.Content {
-	if size <= content.MaxInlineBytes || len(answer.States) == 0 {
-		return nil
-	}
-	return &pb.Content{Sha256: content.Of(answer.States[0].Sha256).Sha256, Size: uint64(size)}
 }
 
 // uploading reports whether a node can see bytes of the worker's arriving.

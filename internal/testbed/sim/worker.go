@@ -44,8 +44,8 @@ type Worker struct {
 	fullUntil    time.Duration // its disk
 	uplinkFreeAt time.Duration
 	uploads      []*upload
-	needNotSend  []*pb.KeptBlob
-	spreading    int // uploads that the nodes are copying
+	hasParts     map[workerside.ID]bool // the traces of which it has made a state for a dispute, since it started
+	spreading    int                    // uploads that the nodes are copying
 	downlink     pipe
 	inputs       inputs
 	sentBytes    uint64
@@ -156,6 +156,7 @@ func (w *Worker) Up() {
 	if w.limits.Time > 0 {
 		config.Deadline = w.clock().Add(w.limits.Time)
 	}
+	w.hasParts = map[workerside.ID]bool{}
 	w.planner, w.pieces, w.replying = workerside.New(config), nil, map[workerside.ID]bool{}
 	w.memory = memoryUse{map[workerside.ID]uint64{}, map[workerside.ID]func(){}}
 	w.host = &gang.Host{Machine: w.Machine, World: w.Night, Name: w.name, Send: w.send, Quit: w.HangUp}

@@ -229,6 +229,8 @@ const (
 	Purpose_PURPOSE_NAMING Purpose = 6
 	// A delivery before its job's check has ended. Nothing waits for it.
 	Purpose_PURPOSE_EARLY_DELIVERY Purpose = 7
+	// To supply the state from which both sides of its dispute have signed a step.
+	Purpose_PURPOSE_SUPPLY Purpose = 8
 )
 
 // Enum value maps for Purpose.
@@ -242,6 +244,7 @@ var (
 		5: "PURPOSE_OPENING",
 		6: "PURPOSE_NAMING",
 		7: "PURPOSE_EARLY_DELIVERY",
+		8: "PURPOSE_SUPPLY",
 	}
 	Purpose_value = map[string]int32{
 		"PURPOSE_UNSPECIFIED":    0,
@@ -252,6 +255,7 @@ var (
 		"PURPOSE_OPENING":        5,
 		"PURPOSE_NAMING":         6,
 		"PURPOSE_EARLY_DELIVERY": 7,
+		"PURPOSE_SUPPLY":         8,
 	}
 )
 
@@ -1535,6 +1539,9 @@ type Attempt struct {
 	PutAside *v1.Question `protobuf:"bytes,60,opt,name=put_aside,json=putAside,proto3" json:"put_aside,omitempty"`
 	// The answer is late, and the job goes on without it. It still counts if it comes.
 	Bypassed bool `protobuf:"varint,20,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
+	// While its dispute fetches the state before the step: its answer about that step, and the parts that it has sent.
+	Signed   *v1.Evidence  `protobuf:"bytes,740,opt,name=signed,proto3" json:"signed,omitempty"`
+	Supplied []*v1.Content `protobuf:"bytes,741,rep,name=supplied,proto3" json:"supplied,omitempty"`
 	// The number that chose the stretch of its sampled delivery.
 	StretchDraw *uint64 `protobuf:"varint,183,opt,name=stretch_draw,json=stretchDraw,proto3,oneof" json:"stretch_draw,omitempty"`
 	// What it has delivered early, until its job's check has ended.
@@ -1790,6 +1797,20 @@ func (x *Attempt) GetBypassed() bool {
 		return x.Bypassed
 	}
 	return false
+}
+
+func (x *Attempt) GetSigned() *v1.Evidence {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *Attempt) GetSupplied() []*v1.Content {
+	if x != nil {
+		return x.Supplied
+	}
+	return nil
 }
 
 func (x *Attempt) GetStretchDraw() uint64 {
@@ -3395,7 +3416,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xfa\x12\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\"\xdd\x13\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3415,7 +3436,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\apurpose\x18\f \x01(\x0e2\x18.twinstep.ledger.PurposeR\apurpose\x12.\n" +
 	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x122\n" +
 	"\tput_aside\x18< \x01(\v2\x15.twinstep.v1.QuestionR\bputAside\x12\x1a\n" +
-	"\bbypassed\x18\x14 \x01(\bR\bbypassed\x12'\n" +
+	"\bbypassed\x18\x14 \x01(\bR\bbypassed\x12.\n" +
+	"\x06signed\x18\xe4\x05 \x01(\v2\x15.twinstep.v1.EvidenceR\x06signed\x121\n" +
+	"\bsupplied\x18\xe5\x05 \x03(\v2\x14.twinstep.v1.ContentR\bsupplied\x12'\n" +
 	"\fstretch_draw\x18\xb7\x01 \x01(\x04H\x00R\vstretchDraw\x88\x01\x01\x123\n" +
 	"\tdelivered\x18\xec\x04 \x01(\v2\x14.twinstep.v1.FindingR\tdelivered\x12\x1e\n" +
 	"\n" +
@@ -3607,7 +3630,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06Inputs\x12\x16\n" +
 	"\x12INPUTS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rINPUTS_PRUNED\x10\x01\x12\x13\n" +
-	"\x0fINPUTS_BORROWED\x10\x02*\xbf\x01\n" +
+	"\x0fINPUTS_BORROWED\x10\x02*\xd3\x01\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPURPOSE_DISPUTE\x10\x01\x12\x14\n" +
@@ -3616,7 +3639,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x0fPURPOSE_WITNESS\x10\x04\x12\x13\n" +
 	"\x0fPURPOSE_OPENING\x10\x05\x12\x12\n" +
 	"\x0ePURPOSE_NAMING\x10\x06\x12\x1a\n" +
-	"\x16PURPOSE_EARLY_DELIVERY\x10\a*C\n" +
+	"\x16PURPOSE_EARLY_DELIVERY\x10\a\x12\x12\n" +
+	"\x0ePURPOSE_SUPPLY\x10\b*C\n" +
 	"\x06Output\x12\x16\n" +
 	"\x12OUTPUT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vOUTPUT_SAME\x10\x01\x12\x10\n" +
@@ -3673,12 +3697,14 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(v1.AttemptState)(0),    // 33: twinstep.v1.AttemptState
 	(*v1.Question)(nil),     // 34: twinstep.v1.Question
 	(*v1.Finding)(nil),      // 35: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 36: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 37: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 38: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 39: twinstep.v1.Opened
-	(v1.Hold)(0),            // 40: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 41: twinstep.v1.Admission
+	(*v1.Evidence)(nil),     // 36: twinstep.v1.Evidence
+	(*v1.Content)(nil),      // 37: twinstep.v1.Content
+	(*v1.Steps)(nil),        // 38: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 39: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 40: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 41: twinstep.v1.Opened
+	(v1.Hold)(0),            // 42: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 43: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	23, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
@@ -3708,30 +3734,32 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	3,  // 24: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
 	35, // 25: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
 	34, // 26: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	35, // 27: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	36, // 28: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	37, // 29: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	18, // 30: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	18, // 31: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	4,  // 32: twinstep.ledger.Attempt.output:type_name -> twinstep.ledger.Output
-	20, // 33: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	38, // 34: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	39, // 35: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	40, // 36: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	15, // 37: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	18, // 38: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	41, // 39: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	18, // 40: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	14, // 41: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
-	18, // 42: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	18, // 43: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	20, // 44: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	18, // 45: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	36, // 27: twinstep.ledger.Attempt.signed:type_name -> twinstep.v1.Evidence
+	37, // 28: twinstep.ledger.Attempt.supplied:type_name -> twinstep.v1.Content
+	35, // 29: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	38, // 30: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	39, // 31: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	18, // 32: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	18, // 33: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	4,  // 34: twinstep.ledger.Attempt.output:type_name -> twinstep.ledger.Output
+	20, // 35: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	40, // 36: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	41, // 37: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	42, // 38: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	15, // 39: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	18, // 40: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	43, // 41: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	18, // 42: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	14, // 43: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
+	18, // 44: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	18, // 45: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	20, // 46: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	18, // 47: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

@@ -950,11 +950,9 @@ type Orders struct {
 	// By attempt: the one to set aside if it finds no slot. That goes on when a slot is free again.
 	Overtakes map[uint64]uint64 `protobuf:"bytes,900,rep,name=overtakes,proto3" json:"overtakes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Committed attempts whose job is still open.
-	Keep []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
-	Asks []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
-	// For some of those asks.
-	NeedNotSend []*KeptBlob `protobuf:"bytes,730,rep,name=need_not_send,json=needNotSend,proto3" json:"need_not_send,omitempty"`
-	Probes      []*Probe    `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
+	Keep   []uint64 `protobuf:"varint,7,rep,packed,name=keep,proto3" json:"keep,omitempty"`
+	Asks   []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
+	Probes []*Probe `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	// Most urgent first. The worker keeps their blobs while it has the disk.
 	Stagings []*Staging `protobuf:"bytes,60,rep,name=stagings,proto3" json:"stagings,omitempty"`
 	// Why the worker gets no work, for its owner to read. Empty if it may.
@@ -1094,13 +1092,6 @@ func (x *Orders) GetAsks() []*Ask {
 	return nil
 }
 
-func (x *Orders) GetNeedNotSend() []*KeptBlob {
-	if x != nil {
-		return x.NeedNotSend
-	}
-	return nil
-}
-
 func (x *Orders) GetProbes() []*Probe {
 	if x != nil {
 		return x.Probes
@@ -1171,59 +1162,6 @@ func (x *Orders) GetPeek() uint64 {
 	return 0
 }
 
-// KeptBlob is one that the other side of an attempt's dispute has sent. That attempt's answer may name it with no upload.
-type KeptBlob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Sha256        []byte                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeptBlob) Reset() {
-	*x = KeptBlob{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeptBlob) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeptBlob) ProtoMessage() {}
-
-func (x *KeptBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeptBlob.ProtoReflect.Descriptor instead.
-func (*KeptBlob) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *KeptBlob) GetAttempt() uint64 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *KeptBlob) GetSha256() []byte {
-	if x != nil {
-		return x.Sha256
-	}
-	return nil
-}
-
 // Printed is the end of what a running attempt has printed, by its worker's word.
 type Printed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1236,7 +1174,7 @@ type Printed struct {
 
 func (x *Printed) Reset() {
 	*x = Printed{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1186,7 @@ func (x *Printed) String() string {
 func (*Printed) ProtoMessage() {}
 
 func (x *Printed) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1199,7 @@ func (x *Printed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Printed.ProtoReflect.Descriptor instead.
 func (*Printed) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Printed) GetAttempt() uint64 {
@@ -1297,7 +1235,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[14]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1247,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_fleet_proto_msgTypes[14]
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1260,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tail) GetData() []byte {
@@ -1416,7 +1354,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x91\a\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xdd\x06\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -1430,8 +1368,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"stop_after\x18\xdc\x06 \x03(\v2\".twinstep.v1.Orders.StopAfterEntryR\tstopAfter\x12A\n" +
 	"\tovertakes\x18\x84\a \x03(\v2\".twinstep.v1.Orders.OvertakesEntryR\tovertakes\x12\x12\n" +
 	"\x04keep\x18\a \x03(\x04R\x04keep\x12$\n" +
-	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12:\n" +
-	"\rneed_not_send\x18\xda\x05 \x03(\v2\x15.twinstep.v1.KeptBlobR\vneedNotSend\x12*\n" +
+	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12*\n" +
 	"\x06probes\x18\t \x03(\v2\x12.twinstep.v1.ProbeR\x06probes\x120\n" +
 	"\bstagings\x18< \x03(\v2\x14.twinstep.v1.StagingR\bstagings\x12\x16\n" +
 	"\x06notice\x18\n" +
@@ -1448,10 +1385,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
 	"\x0eOvertakesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"<\n" +
-	"\bKeptBlob\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\fR\x06sha256\"y\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x06\b\xda\x05\x10\xdb\x05\"y\n" +
 	"\aPrinted\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
 	"\x06stdout\x18\x02 \x01(\v2\x11.twinstep.v1.TailR\x06stdout\x12)\n" +
@@ -1475,7 +1409,7 @@ func file_twinstep_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_fleet_proto_rawDescData
 }
 
-var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*EnrolRequest)(nil),  // 0: twinstep.v1.EnrolRequest
 	(*EnrolResponse)(nil), // 1: twinstep.v1.EnrolResponse
@@ -1489,55 +1423,53 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Probe)(nil),         // 9: twinstep.v1.Probe
 	(*ProbeResult)(nil),   // 10: twinstep.v1.ProbeResult
 	(*Orders)(nil),        // 11: twinstep.v1.Orders
-	(*KeptBlob)(nil),      // 12: twinstep.v1.KeptBlob
-	(*Printed)(nil),       // 13: twinstep.v1.Printed
-	(*Tail)(nil),          // 14: twinstep.v1.Tail
-	nil,                   // 15: twinstep.v1.Orders.StopAfterEntry
-	nil,                   // 16: twinstep.v1.Orders.OvertakesEntry
-	(*Stopwatch)(nil),     // 17: twinstep.v1.Stopwatch
-	(*Commitment)(nil),    // 18: twinstep.v1.Commitment
-	(*Answer)(nil),        // 19: twinstep.v1.Answer
-	(*Spec)(nil),          // 20: twinstep.v1.Spec
-	(*Prefix)(nil),        // 21: twinstep.v1.Prefix
-	(*Content)(nil),       // 22: twinstep.v1.Content
-	(*Task)(nil),          // 23: twinstep.v1.Task
-	(*Ask)(nil),           // 24: twinstep.v1.Ask
+	(*Printed)(nil),       // 12: twinstep.v1.Printed
+	(*Tail)(nil),          // 13: twinstep.v1.Tail
+	nil,                   // 14: twinstep.v1.Orders.StopAfterEntry
+	nil,                   // 15: twinstep.v1.Orders.OvertakesEntry
+	(*Stopwatch)(nil),     // 16: twinstep.v1.Stopwatch
+	(*Commitment)(nil),    // 17: twinstep.v1.Commitment
+	(*Answer)(nil),        // 18: twinstep.v1.Answer
+	(*Spec)(nil),          // 19: twinstep.v1.Spec
+	(*Prefix)(nil),        // 20: twinstep.v1.Prefix
+	(*Content)(nil),       // 21: twinstep.v1.Content
+	(*Task)(nil),          // 22: twinstep.v1.Task
+	(*Ask)(nil),           // 23: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	5,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	17, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
-	18, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	19, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	16, // 2: twinstep.v1.Report.stopwatch:type_name -> twinstep.v1.Stopwatch
+	17, // 3: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	18, // 4: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
 	6,  // 5: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
 	10, // 6: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
 	8,  // 7: twinstep.v1.Report.hints:type_name -> twinstep.v1.Hints
-	13, // 8: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
-	20, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
-	21, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
-	21, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
-	22, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
+	12, // 8: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
+	19, // 9: twinstep.v1.Staging.shared:type_name -> twinstep.v1.Spec
+	20, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
+	20, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
+	21, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
 	7,  // 13: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
-	20, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	23, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	19, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	22, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
 	8,  // 16: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
-	15, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
-	16, // 18: twinstep.v1.Orders.overtakes:type_name -> twinstep.v1.Orders.OvertakesEntry
-	24, // 19: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	12, // 20: twinstep.v1.Orders.need_not_send:type_name -> twinstep.v1.KeptBlob
-	9,  // 21: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 22: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	14, // 23: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	14, // 24: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 25: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 26: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 27: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	11, // 28: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	27, // [27:29] is the sub-list for method output_type
-	25, // [25:27] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
+	15, // 18: twinstep.v1.Orders.overtakes:type_name -> twinstep.v1.Orders.OvertakesEntry
+	23, // 19: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	9,  // 20: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 21: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	13, // 22: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	13, // 23: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 24: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 25: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 26: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 27: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -1554,7 +1486,7 @@ func file_twinstep_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_fleet_proto_rawDesc), len(file_twinstep_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,8 @@ const (
 	QuestionKind_QUESTION_KIND_SECTION QuestionKind = 7
 	// The whole state before one section, from which a trusted worker is to run on.
 	QuestionKind_QUESTION_KIND_STATE QuestionKind = 8
+	// One part of the blob that an answer about a step has named. It is no round.
+	QuestionKind_QUESTION_KIND_PART QuestionKind = 9
 )
 
 // Enum value maps for QuestionKind.
@@ -56,6 +58,7 @@ var (
 		6: "QUESTION_KIND_DIGESTS",
 		7: "QUESTION_KIND_SECTION",
 		8: "QUESTION_KIND_STATE",
+		9: "QUESTION_KIND_PART",
 	}
 	QuestionKind_value = map[string]int32{
 		"QUESTION_KIND_UNSPECIFIED": 0,
@@ -67,6 +70,7 @@ var (
 		"QUESTION_KIND_DIGESTS":     6,
 		"QUESTION_KIND_SECTION":     7,
 		"QUESTION_KIND_STATE":       8,
+		"QUESTION_KIND_PART":        9,
 	}
 )
 
@@ -330,7 +334,9 @@ type Question struct {
 	// This step was found by comparing digests, so no round can follow.
 	Final bool `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
 	// For QUESTION_KIND_STATE: names the prefix that ends in the state. The answer is checked against this.
-	PrefixDigest  []byte `protobuf:"bytes,6,opt,name=prefix_digest,json=prefixDigest,proto3" json:"prefix_digest,omitempty"`
+	PrefixDigest []byte `protobuf:"bytes,6,opt,name=prefix_digest,json=prefixDigest,proto3" json:"prefix_digest,omitempty"`
+	// For QUESTION_KIND_PART. Absent once the nodes have all the parts: the answer is then empty, and has its node judge the step.
+	Part          *Content `protobuf:"bytes,740,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +409,13 @@ func (x *Question) GetFinal() bool {
 func (x *Question) GetPrefixDigest() []byte {
 	if x != nil {
 		return x.PrefixDigest
+	}
+	return nil
+}
+
+func (x *Question) GetPart() *Content {
+	if x != nil {
+		return x.Part
 	}
 	return nil
 }
@@ -546,7 +559,7 @@ type Answer struct {
 	// blobs before it sends the answer.
 	States []*Content `protobuf:"bytes,6,rep,name=states,proto3" json:"states,omitempty"`
 	// A pack of the chunks that the referee will need to go on from those states,
-	// uploaded like them. For QUESTION_KIND_STATE it is the snapshot, and the answer has nothing else.
+	// uploaded like them. For QUESTION_KIND_STATE it is the snapshot, and for QUESTION_KIND_PART the part. The answer then has nothing else.
 	Chunks *Content `protobuf:"bytes,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	// In the delivery of an executable: its output, which is a pack of files, uploaded like them.
 	Output *Content `protobuf:"bytes,180,opt,name=output,proto3" json:"output,omitempty"`
@@ -558,7 +571,9 @@ type Answer struct {
 	// is why. It is not signed, and is only the worker's word.
 	Excuse string `protobuf:"bytes,170,opt,name=excuse,proto3" json:"excuse,omitempty"`
 	// With an output, if the run goes on in another leg: the state that it goes on from. It is checked against the last state.
-	PausedState   []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
+	PausedState []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
+	// An answer about a step is sent with no upload. If it names a blob, these are that blob's bytes, cut into parts. They are not signed.
+	Parts         []*Content `protobuf:"bytes,740,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +688,13 @@ func (x *Answer) GetExcuse() string {
 func (x *Answer) GetPausedState() []byte {
 	if x != nil {
 		return x.PausedState
+	}
+	return nil
+}
+
+func (x *Answer) GetParts() []*Content {
+	if x != nil {
+		return x.Parts
 	}
 	return nil
 }
@@ -850,8 +872,14 @@ type Finding struct {
 	Opened *Opened `protobuf:"bytes,500,opt,name=opened,proto3" json:"opened,omitempty"`
 	// As in the Answer.
 	PausedState []byte `protobuf:"bytes,600,opt,name=paused_state,json=pausedState,proto3" json:"paused_state,omitempty"`
-	// In a dispute: blobs of this answer that the nodes keep, so that the other side need not send the same.
-	Kept          []*Content `protobuf:"bytes,730,rep,name=kept,proto3" json:"kept,omitempty"`
+	// An answer about a step, which cannot be judged until its blob has been supplied. It has no task.
+	Signed *Evidence `protobuf:"bytes,740,opt,name=signed,proto3" json:"signed,omitempty"`
+	// The part that was asked for, which is durable now.
+	Part *Content `protobuf:"bytes,741,opt,name=part,proto3" json:"part,omitempty"`
+	// Once all parts are there: the findings on the supplier's own signed answer, and then on the other side's.
+	Heard []*Finding `protobuf:"bytes,742,rep,name=heard,proto3" json:"heard,omitempty"`
+	// Or the parts that the nodes have lost since.
+	Lost          []*Content `protobuf:"bytes,743,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,9 +1012,30 @@ func (x *Finding) GetPausedState() []byte {
 	return nil
 }
 
-func (x *Finding) GetKept() []*Content {
+func (x *Finding) GetSigned() *Evidence {
 	if x != nil {
-		return x.Kept
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *Finding) GetPart() *Content {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Finding) GetHeard() []*Finding {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *Finding) GetLost() []*Content {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -1285,7 +1334,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aoutline\x18\n" +
 	" \x01(\fR\aoutline\x12\x17\n" +
 	"\x06claims\x18\x88\x04 \x01(\fR\x06claims\x12\x19\n" +
-	"\afailure\x18\x8c\x01 \x01(\tR\afailure\"\xe0\x01\n" +
+	"\afailure\x18\x8c\x01 \x01(\tR\afailure\"\x8b\x02\n" +
 	"\bQuestion\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
@@ -1294,7 +1343,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04kind\x18\x03 \x01(\x0e2\x19.twinstep.v1.QuestionKindR\x04kind\x12*\n" +
 	"\x06reruns\x18\x04 \x03(\v2\x12.twinstep.v1.RerunR\x06reruns\x12\x14\n" +
 	"\x05final\x18\x05 \x01(\bR\x05final\x12#\n" +
-	"\rprefix_digest\x18\x06 \x01(\fR\fprefixDigest\"G\n" +
+	"\rprefix_digest\x18\x06 \x01(\fR\fprefixDigest\x12)\n" +
+	"\x04part\x18\xe4\x05 \x01(\v2\x14.twinstep.v1.ContentR\x04part\"G\n" +
 	"\x05Rerun\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
@@ -1304,7 +1354,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x121\n" +
-	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xa2\x03\n" +
+	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xcf\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12 \n" +
@@ -1317,7 +1367,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x05asked\x18\xf0\x01 \x01(\fR\x05asked\x12)\n" +
 	"\x05files\x18\xca\x02 \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x17\n" +
 	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\x12\"\n" +
-	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\"\x98\x01\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\x12+\n" +
+	"\x05parts\x18\xe4\x05 \x03(\v2\x14.twinstep.v1.ContentR\x05parts\"\x98\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
@@ -1327,7 +1378,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\xc2\x04\n" +
+	"lastDigest\"\xd2\x05\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -1345,9 +1396,12 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"failedStep\x88\x01\x01\x12\x17\n" +
 	"\x06unsure\x18\xe6\x01 \x01(\tR\x06unsure\x12,\n" +
 	"\x06opened\x18\xf4\x03 \x01(\v2\x13.twinstep.v1.OpenedR\x06opened\x12\"\n" +
-	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\x12)\n" +
-	"\x04kept\x18\xda\x05 \x03(\v2\x14.twinstep.v1.ContentR\x04keptB\x0e\n" +
-	"\f_failed_step\"1\n" +
+	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedState\x12.\n" +
+	"\x06signed\x18\xe4\x05 \x01(\v2\x15.twinstep.v1.EvidenceR\x06signed\x12)\n" +
+	"\x04part\x18\xe5\x05 \x01(\v2\x14.twinstep.v1.ContentR\x04part\x12+\n" +
+	"\x05heard\x18\xe6\x05 \x03(\v2\x14.twinstep.v1.FindingR\x05heard\x12)\n" +
+	"\x04lost\x18\xe7\x05 \x03(\v2\x14.twinstep.v1.ContentR\x04lostB\x0e\n" +
+	"\f_failed_stepJ\x06\b\xda\x05\x10\xdb\x05\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa4\x02\n" +
@@ -1372,7 +1426,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x88\x04 \x01(\v2\x17.twinstep.v1.CommitmentR\n" +
 	"commitment\x12/\n" +
-	"\acarries\x18\xef\x05 \x01(\x0e2\x14.twinstep.v1.CarriesR\acarries*\x80\x02\n" +
+	"\acarries\x18\xef\x05 \x01(\x0e2\x14.twinstep.v1.CarriesR\acarries*\x98\x02\n" +
 	"\fQuestionKind\x12\x1d\n" +
 	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +
@@ -1382,7 +1436,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x13QUESTION_KIND_MARKS\x10\x05\x12\x19\n" +
 	"\x15QUESTION_KIND_DIGESTS\x10\x06\x12\x19\n" +
 	"\x15QUESTION_KIND_SECTION\x10\a\x12\x17\n" +
-	"\x13QUESTION_KIND_STATE\x10\b*\x95\x01\n" +
+	"\x13QUESTION_KIND_STATE\x10\b\x12\x16\n" +
+	"\x12QUESTION_KIND_PART\x10\t*\x95\x01\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17VERDICT_KIND_WRONG_STEP\x10\x01\x12\x1a\n" +
@@ -1431,31 +1486,36 @@ var file_twinstep_v1_game_proto_goTypes = []any{
 var file_twinstep_v1_game_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.Question.kind:type_name -> twinstep.v1.QuestionKind
 	5,  // 1: twinstep.v1.Question.reruns:type_name -> twinstep.v1.Rerun
-	4,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
-	14, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
-	14, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
-	14, // 5: twinstep.v1.Answer.output:type_name -> twinstep.v1.Content
-	15, // 6: twinstep.v1.Answer.files:type_name -> twinstep.v1.Files
-	9,  // 7: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
-	12, // 8: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
-	11, // 9: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
-	14, // 10: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
-	15, // 11: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
-	16, // 12: twinstep.v1.Finding.opened:type_name -> twinstep.v1.Opened
-	14, // 13: twinstep.v1.Finding.kept:type_name -> twinstep.v1.Content
-	1,  // 14: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	13, // 15: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	17, // 16: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	6,  // 17: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	7,  // 18: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	14, // 19: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
-	3,  // 20: twinstep.v1.Evidence.commitment:type_name -> twinstep.v1.Commitment
-	2,  // 21: twinstep.v1.Evidence.carries:type_name -> twinstep.v1.Carries
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 2: twinstep.v1.Question.part:type_name -> twinstep.v1.Content
+	4,  // 3: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
+	14, // 4: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
+	14, // 5: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
+	14, // 6: twinstep.v1.Answer.output:type_name -> twinstep.v1.Content
+	15, // 7: twinstep.v1.Answer.files:type_name -> twinstep.v1.Files
+	14, // 8: twinstep.v1.Answer.parts:type_name -> twinstep.v1.Content
+	9,  // 9: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
+	12, // 10: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
+	11, // 11: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
+	14, // 12: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
+	15, // 13: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
+	16, // 14: twinstep.v1.Finding.opened:type_name -> twinstep.v1.Opened
+	13, // 15: twinstep.v1.Finding.signed:type_name -> twinstep.v1.Evidence
+	14, // 16: twinstep.v1.Finding.part:type_name -> twinstep.v1.Content
+	10, // 17: twinstep.v1.Finding.heard:type_name -> twinstep.v1.Finding
+	14, // 18: twinstep.v1.Finding.lost:type_name -> twinstep.v1.Content
+	1,  // 19: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
+	13, // 20: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	17, // 21: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	6,  // 22: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	7,  // 23: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	14, // 24: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
+	3,  // 25: twinstep.v1.Evidence.commitment:type_name -> twinstep.v1.Commitment
+	2,  // 26: twinstep.v1.Evidence.carries:type_name -> twinstep.v1.Carries
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }

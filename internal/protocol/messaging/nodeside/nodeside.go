@@ -125,8 +125,10 @@ type Answer struct {
 	Held time.Duration
 	// Unjudged is set by the caller, if it drops the answer because this node was not fit to judge it.
 	Unjudged bool
-	// Kept are the blobs of the other side, which it may name without having sent them.
-	Kept []*pb.Content
+	// ToHear is set if the nodes have all the parts that its worker has listed. That worker's answer is the first of the two.
+	ToHear []Signed
+	// Again says that it has come to nothing before.
+	Again bool
 }
 
 // Hear takes in a report. Whatever is not about the worker's own attempts, or is
@@ -170,7 +172,9 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			continue
 		}
 		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {
-			news.answers = append(news.answers, Answer{Answer: a, Task: h.Task(), Ask: h.Ask(), Held: time.Duration(game.HeldMs(h.Job, h.Attempt)) * time.Millisecond, Kept: d.needNotSend(h)})
+			answer := AnswerOf(h, a)
+			answer.Again = d.drops[item{a.Attempt, a.Serial}] > 0
+			news.answers = append(news.answers, answer)
 		}
 	}
 	for _, f := range r.Failures {
@@ -297,7 +301,9 @@ func (d *Conversation) Heartbeat(uploading bool) *ledgerpb.Heartbeat {
 	}
 	if uploading || d.sending {
 		for _, ask := range d.sent.Asks {
-			p.Answering = append(p.Answering, ask.Attempt)
+			if trace.NeedsState(ask.Question) { // no other waits for an upload
+				p.Answering = append(p.Answering, ask.Attempt)
+			}
 		}
 	}
 	for it := range d.unjudged {

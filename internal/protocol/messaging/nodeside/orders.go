@@ -103,9 +103,6 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 		orders.Keep = append(orders.Keep, h.Id)
 		if game.Awaited(h.Attempt) && len(orders.Asks) < ledger.MaxAsks && room > 0 {
 			orders.Asks = append(orders.Asks, h.Ask())
-			for _, c := range d.needNotSend(h) {
-				orders.NeedNotSend = append(orders.NeedNotSend, &pb.KeptBlob{Attempt: h.Id, Sha256: c.Sha256})
-			}
 			addTask(h) // a worker that has lost the trace needs it to sign that it has
 		}
 	}
@@ -138,7 +135,6 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 func (d *Conversation) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
 	return !d.canWait(l, orders.Tasks) && hasNew(orders.Tasks, d.sent.Tasks, func(t *pb.Task) item { return item{attempt: t.Attempt} }) ||
 		hasNew(orders.Asks, d.sent.Asks, func(a *pb.Ask) item { return item{a.Attempt, a.Serial} }) ||
-		!slices.EqualFunc(orders.NeedNotSend, d.sent.NeedNotSend, func(a, b *pb.KeptBlob) bool { return proto.Equal(a, b) }) && len(orders.Asks) > 0 ||
 		slices.ContainsFunc(orders.Run[:len(orders.Overtakes)], func(id uint64) bool { return orders.Overtakes[id] != d.sent.Overtakes[id] }) ||
 		hasNew(orders.Stagings, d.sent.Stagings, stagingItem) ||
 		hasNew(orders.Stagings, d.sent.Stagings, offerItem) ||

@@ -41,6 +41,7 @@ type attempt struct {
 
 	commitment *pb.Commitment
 	trace      ID
+	hasParts   bool // the driver has the blob that its answer about a step has named
 	failure    *pb.Failure
 	news       news
 }

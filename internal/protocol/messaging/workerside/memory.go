@@ -76,7 +76,7 @@ func allWork(*work) bool { return true }
 // toAnswer returns the memory for the answers that are still to be made. A run that took it would only be set aside.
 func (a *Planner) toAnswer() (need resources.Usage) {
 	for _, q := range a.questions {
-		if q.answer == nil && a.traceFor(q.ask) != None {
+		if q.answer == nil && a.traceFor(q.ask) != None && !a.hasAtHand(q) {
 			need = need.Plus(resources.ToAnswer(q.task.Spec, q.ask.Question))
 		}
 	}

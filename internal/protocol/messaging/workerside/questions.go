@@ -43,7 +43,6 @@ type question struct {
 
 	upload   ID
 	uploaded bool // to the current node
-	kept     bool // the nodes have its blobs from the other side
 	retryAt  time.Time
 
 	begunAt, refusedAt time.Time
@@ -53,13 +52,26 @@ type question struct {
 }
 
 func (q *question) begun() bool    { return q.reply != None || q.answer != nil }
-func (q *question) sendable() bool { return q.answer != nil && (!q.hasBlobs || q.uploaded || q.kept) }
+func (q *question) sendable() bool { return q.answer != nil && (!q.hasBlobs || q.uploaded) }
 
 func (q *question) largeStateBytes() uint64 {
 	if n := resources.StateBytes(q.task.GetSpec()); n > content.MaxInlineBytes {
 		return n
 	}
 	return 0
+}
+
+func (q *question) isPart() bool {
+	return q.ask.GetQuestion().GetKind() == pb.QuestionKind_QUESTION_KIND_PART
+}
+
+// hasAtHand reports whether an answer takes no state, or only one that is on the disk already. It then waits for no other.
+func (a *Planner) hasAtHand(q *question) bool {
+	if q.ask.GetQuestion().GetPart() != nil {
+		t := a.attempt(q.ask.Attempt)
+		return t != nil && t.hasParts
+	}
+	return resources.IsSlight(q.task.GetSpec(), q.ask.GetQuestion())
 }
 
 // quick reports whether the answer is about an executable and takes none of its steps, like most
@@ -78,8 +90,11 @@ func (a *Planner) Replied(id ID, answer *pb.Answer, states [][]byte) (wanted boo
 		return false
 	}
 	q.reply, q.answer = None, answer
-	if slices.ContainsFunc(answer.States, content.IsBlob) || len(content.PackBlobs(answer)) > 0 {
+	if trace.MayUpload(q.ask.GetQuestion()) && len(content.AnswerBlobs(answer)) > 0 {
 		q.states, q.hasBlobs = states, true
+	}
+	if t := a.attempt(q.ask.Attempt); t != nil && (len(answer.Parts) > 0 || content.IsBlob(answer.Chunks)) {
+		t.hasParts = len(answer.Parts) > 0 || q.isPart()
 	}
 	return true
 }
@@ -104,7 +119,7 @@ func (a *Planner) Spoiled(id ID, unavailable *pb.Answer) {
 // fit. So such answers take turns with those that wait. It reports whether this one is forgotten, to be made again.
 func (a *Planner) NoRoomFor(now time.Time, id ID) (forgotten bool) {
 	q := find(a.questions, func(q *question) bool { return q.upload == id })
-	if a.Uploaded(now, id, false); q == nil {
+	if a.Uploaded(now, id, false); q == nil || q.isPart() { // which is in no line
 		return false
 	}
 	q.refusedAt = cmp.Or(q.refusedAt, now)
@@ -154,18 +169,39 @@ func (q *question) is(ask *pb.Ask, task *pb.Task) bool {
 }
 
 func (a *Planner) planReplies(now time.Time) {
-	var answers int
+	var answers, sending, slight int
 	var largeBytes uint64
 	huge := map[bool]int{} // by whether they are quick
 	count := func(q *question) {
+		if a.hasAtHand(q) {
+			if q.answer == nil {
+				slight++
+			}
+			return
+		}
 		answers++
 		switch n := q.largeStateBytes(); {
 		case q.sendable() && q.quick(): // it holds no state, so the next need not wait for the log
-		case n > maxLargeStateBytes:
-			huge[q.quick()]++
-		default:
+		case n <= maxLargeStateBytes:
 			largeBytes += n
+		case q.answer != nil && !q.quick() && program.KindOf(q.task.GetSpec()) == program.Executable: // it holds only disk
+			sending++
+		default:
+			huge[q.quick()]++
 		}
+	}
+	hasRoom := func(q *question) bool {
+		switch n := q.largeStateBytes(); {
+		case a.hasAtHand(q):
+			return slight < maxReplies
+		case answers >= maxAnswers || a.count(replying)-slight >= maxReplies:
+			return false
+		case n <= maxLargeStateBytes:
+			return largeBytes+n <= maxLargeStateBytes
+		case q.quick() || q.isPart() || !trace.MayUpload(q.ask.GetQuestion()): // a dispute waits for no upload
+			return huge[q.quick()] < a.hugeAnswers(q)
+		}
+		return huge[false]+sending < a.hugeAnswers(q)
 	}
 	for _, q := range a.questions {
 		if q.begun() {
@@ -173,12 +209,10 @@ func (a *Planner) planReplies(now time.Time) {
 		}
 	}
 	for _, q := range a.questions {
-		switch n := q.largeStateBytes(); {
+		switch {
 		case q.begun():
 			a.planUpload(now, q)
-		case answers >= maxAnswers || a.count(replying) >= maxReplies:
-		case n > maxLargeStateBytes && huge[q.quick()] >= a.hugeAnswers(q):
-		case n <= maxLargeStateBytes && largeBytes+n > maxLargeStateBytes:
+		case !hasRoom(q):
 		default:
 			count(q)
 			from := a.traceFor(q.ask)
@@ -208,16 +242,23 @@ func (a *Planner) traceFor(ask *pb.Ask) ID {
 }
 
 func (a *Planner) planUpload(now time.Time, q *question) {
-	lacking := func(c *pb.Content) bool {
-		return content.IsBlob(c) && !slices.ContainsFunc(a.needNotSend, func(k *pb.KeptBlob) bool {
-			return k.Attempt == q.ask.Attempt && bytes.Equal(k.Sha256, c.Sha256)
-		})
-	}
-	if q.kept = q.hasBlobs && !slices.ContainsFunc(q.answer.States, lacking) && !slices.ContainsFunc(content.PackBlobs(q.answer), lacking); q.kept {
-		a.stop(&q.upload)
-	} else if q.hasBlobs && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
+	if q.hasBlobs && !q.uploaded && q.upload == None && a.link.up && a.hasLaneFor(q) && a.due(now, q.retryAt) {
 		from := a.traceFor(q.ask)
 		q.upload = a.begin(uploading, from)
 		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), q.answer.Output, len(q.answer.PausedState) > 0, from, q.task, q.ask})
 	}
+}
+
+// hasLaneFor reports whether an upload may begin. Parts have lanes of their own, or each would wait for an output.
+func (a *Planner) hasLaneFor(q *question) bool {
+	parts := 0
+	for _, other := range a.questions {
+		if other.upload != None && other.isPart() {
+			parts++
+		}
+	}
+	if q.isPart() {
+		return parts < maxUploads
+	}
+	return a.count(uploading)-parts < maxUploads
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -186,23 +187,33 @@ func TestAnAnswerThatFitsNoNodeTakesTurnsWithTheOthers(t *testing.T) {
 	}
 }
 
-func TestBlobsThatTheOtherSideHasSentAreNotUploadedUnlessTheyGoAgain(t *testing.T) {
-	s, _ := withTraces(t, 1)
-	chunks := &pb.Content{Sha256: []byte("chunks"), Size: 1 << 20}
-	ordered := func(needNotSend ...*pb.KeptBlob) {
-		o := ask(9, 1, 1)
-		o.NeedNotSend = needNotSend
-		s.orders(o)
+func TestNoAnswerInADisputeWaitsForAnUpload(t *testing.T) {
+	s := offline(t, 1)
+	o, blob := ask(9, 1, 1, 2, 3, 4, 5), &pb.Content{Size: 1 << 20}
+	for i, task := range o.Tasks {
+		task.Spec.Steps, task.Spec.Bundle = 1000, &pb.Bundle{MemoryBytes: 128 << 20, DiskBytes: 1 << 20}
+		o.Asks[i].Question = referee.Delivery(task.Spec, task.Spec.Steps, i%2 == 1, 5)
+		s.Found(task, commitment(task.Attempt))
 	}
-	ordered(&pb.KeptBlob{Attempt: 1, Sha256: []byte("others")}, &pb.KeptBlob{Attempt: 2, Sha256: chunks.Sha256})
-	s.Replied(s.ids["reply 1.1"], &pb.Answer{States: []*pb.Content{{}}, Chunks: chunks}, [][]byte{nil})
-	s.expect("reply 1.1, upload")
-	ordered(&pb.KeptBlob{Attempt: 1, Sha256: chunks.Sha256})
-	s.expect("stop upload")
-	s.Uploaded(s.now, s.ids["upload"], false)
+	asks := o.Asks
+	asks[2].Question = &pb.Question{Kind: pb.QuestionKind_QUESTION_KIND_MARKS, LastState: 7}
+	asks[4].Question = trace.StepOf(referee.Part(5, nil))
+	s.connect()
+	o.Asks = asks[:2]
+	s.orders(o)
+	s.Replied(s.ids["reply 1.1"], &pb.Answer{Output: blob}, nil)
+	s.Replied(s.ids["reply 2.1"], &pb.Answer{Output: blob}, nil)
+	s.expect("reply 1.1, reply 2.1, upload, upload")
+
+	o.Asks = asks
+	s.orders(o)
+	s.expect("reply 3.1, reply 5.1") // the second sample does wait
+	s.Replied(s.ids["reply 5.1"], &pb.Answer{States: []*pb.Content{{}}, Chunks: blob, Parts: []*pb.Content{blob}}, [][]byte{nil})
 	if s.untilReport(); len(s.last().Answers) != 1 {
-		t.Error("the answer was not sent")
+		t.Fatal("the answer about the step waits for its state")
 	}
-	ordered()
-	s.expect("upload")
+	o.Asks = append(asks[:4:4], &pb.Ask{Attempt: 5, Serial: 2, Root: asks[4].Root, Question: referee.Part(5, blob)})
+	s.orders(o)
+	s.Replied(s.ids["reply 5.2"], &pb.Answer{Chunks: blob}, nil)
+	s.expect("reply 5.2, upload")
 }

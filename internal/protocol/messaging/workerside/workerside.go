@@ -56,8 +56,6 @@ type Planner struct {
 	// keptForAnswers is the [resources.AnswerBytes] of all attempts.
 	keptForAnswers uint64
 
-	needNotSend []*pb.KeptBlob // by the latest orders
-
 	rest    rest
 	pause   pause
 	leaving leaving
@@ -115,7 +113,6 @@ func (a *Planner) Ordered(now time.Time, o *pb.Orders) bool {
 	a.matchAttempts(now, o, tasks)
 	a.matchHints(o.Hints)
 	a.matchQuestions(o.Asks, tasks)
-	a.needNotSend = o.NeedNotSend
 	a.matchProbes(o.Probes)
 	a.matchStages(o.Stagings)
 	return true

@@ -22,7 +22,7 @@ func (s *State) hearAnswering(w *Worker, answering []uint64) {
 			w.DisputedAt = s.Now
 		}
 		if a != nil && a.Awaited() {
-			a.Since, blocked = s.Now, blocked || a.HasLargeStates()
+			a.Since, a.InHand, blocked = s.Now, true, blocked || a.HasLargeStates()
 		}
 	}
 	for i := 0; blocked && i < len(w.Attempts); i++ {
@@ -32,9 +32,13 @@ func (s *State) hearAnswering(w *Worker, answering []uint64) {
 	}
 }
 
+// HasLargeStates reports whether the answer that it owes takes its turn with the other large ones of its worker.
 func (a *Attempt) HasLargeStates() bool {
-	return resources.StateBytes(a.Job.Spec) > content.MaxInlineBytes
+	return resources.StateBytes(a.Job.Spec) > content.MaxInlineBytes && !a.IsSlight()
 }
+
+// IsSlight reports whether the answer that it owes takes no time to make or to send.
+func (a *Attempt) IsSlight() bool { return resources.IsSlight(a.Job.Spec, a.Question) }
 
 // learnLag moves the fleet's lag one small step toward the time that an output took to arrive. Steps that do not
 // depend on that time make the lag follow the median, which a few workers cannot move.
@@ -184,6 +188,7 @@ func (s *State) HearWorker(w *Worker, node uint32, beat *ledgerpb.Heartbeat) (ne
 		if !a.HeldUp {
 			a.HeldUpSince = s.Now
 		}
+		a.InHand = false
 		a.HeldUp, a.Unjudged = slices.Contains(beat.HeldUp, a.Id), slices.Contains(beat.Unjudged, a.Id)
 	}
 	w.ExcusedUntil = 0

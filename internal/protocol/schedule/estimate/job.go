@@ -65,6 +65,7 @@ type Attempt struct {
 	// By its worker's word.
 	Started  bool
 	HeldUp   bool // by a failure of the cluster's own
+	InHand   bool // its node has its answer, or sees an upload that this waits for
 	Unjudged bool // its answer came, and the node was not fit to judge it
 	Step     uint64
 	Ran      time.Duration
@@ -97,6 +98,8 @@ type Attempt struct {
 	Backlog    time.Duration // the most that its worker's answers up to this one were expected to take
 	UnsentAt   time.Duration // when its question was last behind too many others to be sent
 	NeededFrom time.Duration // until then its worker was away, and its job waited for another answer anyway
+	WasPart    bool          // its latest question was for a part of a state
+	WasAway    bool          // its worker has been, since that question came
 	AskedEarly bool          // for its output
 	Uploads    time.Duration // the most that its worker's answers up to this one may need on the slowest link
 }

@@ -55,7 +55,10 @@ func (s *Supervisor) checkAnswers(w *estimate.Worker) {
 			continue
 		}
 		if a.SeenSerial != a.Serial || a.HeldUp {
-			a.SeenSerial, a.Congestion, a.Began, a.Since = a.Serial, 0, s.Now, s.Now
+			if isPart := a.Question.GetPart() != nil; a.HeldUp || !isPart || !a.WasPart { // all the parts of a state count as one answer
+				a.Began, a.WasPart = s.Now, isPart
+			}
+			a.SeenSerial, a.Congestion, a.Since, a.WasAway = a.Serial, 0, s.Now, false
 			a.Behind, a.Backlog, a.Uploads, a.AskedEarly = 0, 0, 0, a.AskedEarly || a.Purpose == view.DeliveringEarly
 			if a.HasLargeStates() {
 				a.Behind = longestReplay(w, a)
@@ -76,7 +79,9 @@ func (s *Supervisor) checkAnswers(w *estimate.Worker) {
 		}
 		// A worker can keep an answer on its way for ever, so that too has a limit.
 		onItsWay := (giveUpAfterAnswers-1)*(limit+usualRun(a)/2+usualMaking) + a.Uploads
-		limit += run/2 + making + a.Behind
+		if a.WasAway = a.WasAway || !w.Present; a.WasAway || !a.IsSlight() {
+			limit += run/2 + making + a.Behind
+		}
 		if asks++; asks > view.MaxAsks {
 			a.UnsentAt = s.Now
 		}
@@ -98,7 +103,10 @@ func (s *Supervisor) checkAnswers(w *estimate.Worker) {
 			s.bypass(a)
 		} else if s.overdue(w, a, waited, limit) || s.overdue(w, a, s.Now-max(a.Began, a.UnsentAt), limit+onItsWay) {
 			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial, Unjudged: a.Unjudged}}})
-		} else if s.isLate(w, a, usualMaking, usualUploading) || s.otherIsQuicker(w, a, asks, timeToAnswer(a, usualRun(a))-a.Job.Handling) {
+		} else if left := s.holdsUpVerdict(w, a); left && a.Purpose == view.Naming {
+			// Only one witness is heard at a time. This one has not had its whole wait, so it earns no suspicion.
+			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial, Unjudged: true}}})
+		} else if left || s.isLate(w, a, usualMaking, usualUploading) || s.holdsUpHearing(w, a) || s.otherIsQuicker(w, a, asks, timeToAnswer(a, usualRun(a))-a.Job.Handling) {
 			s.bypass(a)
 		}
 	}
@@ -106,6 +114,26 @@ func (s *Supervisor) checkAnswers(w *estimate.Worker) {
 		w.Evasive = evasive
 		s.Stir(w.Party)
 	}
+}
+
+// holdsUpVerdict reports whether a worker has left an executable that is decided. The lab waits for the verdict, which a trusted
+// replay can give without that worker. But no witness is called until the other side has answered. See journal/leaving-a-dispute.md.
+func (s *Supervisor) holdsUpVerdict(w *estimate.Worker, a *estimate.Attempt) bool {
+	return (a.Purpose == view.Disputing || a.Purpose == view.Supplying || a.Purpose == view.Naming) && a.Job.Executable && !a.Job.Undecided &&
+		!a.Is(view.Bypassed) && !s.Full() && s.hasLeft(w, a) && !s.otherSideIsBusy(a) && s.CanReplay(a.Job)
+}
+
+// holdsUpHearing reports whether the other side of a dispute should have its step judged too. That takes only an empty answer.
+// Once a node has it, the wait is for the referee. But a liar can make that start again, by breaking its stream.
+func (s *Supervisor) holdsUpHearing(w *estimate.Worker, a *estimate.Attempt) bool {
+	if a.Purpose != view.Supplying || a.Question.Part != nil || a.Is(view.Bypassed) || s.Full() ||
+		!slices.ContainsFunc(a.Job.Attempts, func(b *estimate.Attempt) bool { return b.Purpose == view.Supplying && b.HasAnswered }) {
+		return false
+	}
+	if a.InHand && w.Present {
+		return s.overdue(w, a, s.Now-a.Began, s.Timeouts.Answer+stepsPerHearing*usualRun(a)/time.Duration(max(a.Job.Steps, 1)))
+	}
+	return s.Now-a.Began > estimate.Scale(s.Timeouts.Answer, evasiveShare)+2*(s.Timeouts.Delay()+s.Lag)
 }
 
 // evades reports whether a worker that is there has let the usual time for an answer pass, in a dispute whose other side has
@@ -139,6 +167,9 @@ func (s *Supervisor) hasWitness(a *estimate.Attempt) bool {
 func timeToAnswer(a *estimate.Attempt, run time.Duration) time.Duration {
 	// An answer is made beside the worker's runs, so it may get only half of a core.
 	const sharing = 2
+	if a.IsSlight() && a.Purpose != view.Supplying { // which has the time of the step, for the referee
+		return estimate.ShortCommitInterval
+	}
 	if a.Inherits && (a.Purpose == view.Witnessing || a.Purpose == view.Opening || a.Job.Sampled) { // it has no checkpoint in what it inherited
 		return sharing*run + a.Job.Handling + estimate.ShortCommitInterval
 	}
@@ -173,7 +204,7 @@ func usualRun(a *estimate.Attempt) time.Duration {
 // believedUpload returns the time for the largest answer on the slowest link. A refuted attempt gets only the usual
 // time.
 func believedUpload(a *estimate.Attempt) time.Duration {
-	if a.Refuted {
+	if a.Refuted || !trace.MayUpload(a.Question) {
 		return usualUpload(a)
 	}
 	return estimate.SlowestTransfer(trace.MaxReruns*a.Job.Spec.StateBytes + trace.MaxPackBytes(a.Job.Spec))
@@ -181,6 +212,9 @@ func believedUpload(a *estimate.Attempt) time.Duration {
 
 // usualUpload returns the time for an answer with all of a job's memory and files, on a usual link.
 func usualUpload(a *estimate.Attempt) time.Duration {
+	if !trace.MayUpload(a.Question) {
+		return 0
+	}
 	return estimate.TimeToMove(trace.MaxReruns*resources.StateBytes(a.Job.Spec)+a.Job.Spec.Bundle.GetDiskBytes(), estimate.UsualLinkBytesPerSecond)
 }
 

@@ -81,6 +81,8 @@ const (
 	evasiveShare = 0.05
 	// An output's other holder is asked too if it would be this many times as quick. The first has then sent at most half in vain.
 	quickerBy = 2
+	// The referee takes a wrong step twice, and once in a checking translation. With loading the state, that is at most so many steps.
+	stepsPerHearing = 16
 	// Answers are not late while they may be waiting behind a backlog of disputes.
 	timePerDispute = time.Millisecond
 	// When the whole fleet is slow to answer, timeouts grow by this many times its lateness.
