@@ -3,13 +3,14 @@
 import argparse
 import gzip
 import json
+import math
 from collections import Counter
 from collections.abc import Iterable
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
-CALM_S = 30  # streams that end closer together than this belong to one outage
+OUTAGE_S = 30
 
 
 class Event(NamedTuple):
@@ -65,32 +66,30 @@ def print_phases(events: list[Event], slots: int) -> None:
         print(f"They took {busy_s / (slots * len(first)):.1f} s of every slot.")
 
 
-def print_outages(events: list[Event]) -> None:
-    outages: list[list[Event]] = []
+def print_streams(events: list[Event], killed_s: float | None) -> None:
+    drops = [e for e in events if e.what == "dropped" and e.at_s >= 0]
+    print(f"{len(drops)} streams ended.")
+    for why, count in Counter(e.why.rpartition(": ")[2] for e in drops).most_common(8):
+        print(f"  {count}: {why}")
+    if killed_s is None:
+        return
+    lost = {e.worker: e.at_s for e in drops if killed_s <= e.at_s < killed_s + OUTAGE_S}
+    back: dict[str, float] = {}
     for e in events:
-        if e.what == "dropped" and e.at_s >= 0:
-            if not outages or e.at_s > outages[-1][-1].at_s + CALM_S:
-                outages.append([])
-            outages[-1].append(e)
-    for drops in outages:
-        began_s, lost = drops[0].at_s, {e.worker: e.at_s for e in drops}
-        back: dict[str, float] = {}
-        for e in events:
-            if e.what == "attended" and e.at_s >= lost.get(e.worker, float("inf")):
-                back.setdefault(e.worker, e.at_s - began_s)
-        times = [back.get(worker, float("inf")) for worker in lost]
-        print(f"From {began_s:.1f} s, {len(lost)} workers lost {len(drops)} streams. Counted from then, they had orders again: {spread(times, (50, 90, 99, 100))}")
-        for why, count in Counter(e.why.rpartition(": ")[2] for e in drops).most_common(5):
-            print(f"  {count}: {why}")
+        if e.what == "attended" and e.at_s >= lost.get(e.worker, math.inf):
+            back.setdefault(e.worker, e.at_s - killed_s)
+    times = [back.get(worker, math.inf) for worker in lost]
+    print(f"Within {OUTAGE_S} s of the kill, {len(lost)} workers lost a stream. Counted from the kill, they had orders again: {spread(times, (50, 90, 99, 100))}")
 
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("files", type=Path, nargs="+", help="each host's standard output, which may be in gzip")
 parser.add_argument("--submitted", type=datetime.fromisoformat, required=True, help="the time that `drill fleet` printed")
+parser.add_argument("--killed", type=datetime.fromisoformat, help="the time at which a node was killed")
 parser.add_argument("--slots", type=int, default=4, help="of each worker")
 parser.add_argument("--every", type=float, default=20, help="seconds between two lines of the curve")
 args = parser.parse_args()
 everything = read(args.files, args.submitted)
 print_curve(everything, args.every)
 print_phases(everything, args.slots)
-print_outages(everything)
+print_streams(everything, args.killed and (args.killed - args.submitted).total_seconds())

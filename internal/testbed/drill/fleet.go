@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/twinstep/twinstep/client"
@@ -38,7 +37,7 @@ func (f Fleet) play(ctx context.Context, r *rehearsal) error {
 		}
 	}
 	step := f.Run / fleetSteps
-	if err := r.gather(ctx, run, f.Workers, f.Others, "--pace", step.String(), "--slots", strconv.Itoa(f.Slots), "--owners", "16"); err != nil {
+	if _, err := r.gather(ctx, run, f.Workers, f.Slots, f.Others, "--pace", step.String(), "--owners", "16"); err != nil {
 		return err
 	}
 	jobs := newJobs(f.Jobs, func() (int, int, uint64) { return stallSide, stallSide, fleetSteps*3/4 + rand.Uint64N(fleetSteps/2+1) })

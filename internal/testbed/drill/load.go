@@ -6,16 +6,18 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 )
 
 const (
-	// A worker needs a socket, a lock and a file or so for each slot, and many systems allow
-	// a process little over 10,000 descriptors.
-	workersPerHost = 2500
-	minHosts       = 4
+	// Many systems allow a process little over this many descriptors. A worker needs a few, and one for each slot.
+	filesPerHost, filesPerWorker = 10_000, 3
+	workersPerHost               = filesPerHost / (filesPerWorker + 1)
+	minHosts                     = 4
 
 	historyBatchJobs = 200_000
 )
@@ -39,7 +41,7 @@ func (l Load) play(ctx context.Context, r *rehearsal) error {
 	if err != nil {
 		return err
 	}
-	if err := r.gather(ctx, run, l.Workers, l.Others); err != nil {
+	if _, err := r.gather(ctx, run, l.Workers, 1, l.Others); err != nil {
 		return err
 	}
 	if err := l.makeHistory(ctx, r, run); err != nil {
@@ -60,14 +62,16 @@ func (l Load) play(ctx context.Context, r *rehearsal) error {
 	return r.witness.Look(ctx, r.client, b)
 }
 
-// gather starts hosts for so many workers, and waits for them and for so many others.
-func (r *rehearsal) gather(ctx context.Context, run string, workers, others int, hostFlags ...string) error {
-	began := time.Now()
-	hosts := max((workers+workersPerHost-1)/workersPerHost, min(minHosts, (workers+99)/100))
+// gather starts hosts for so many workers of so many slots, and waits for them and for so many others.
+func (r *rehearsal) gather(ctx context.Context, run string, workers, slots, others int, hostFlags ...string) (started []*local.Process, _ error) {
+	began, perHost := time.Now(), max(filesPerHost/(filesPerWorker+slots), 1)
+	hosts := max((workers+perHost-1)/perHost, min(minHosts, (workers+99)/100))
 	for i := range hosts {
-		if _, err := r.startHost(ctx, fmt.Sprint(run, "-", i+1), (workers+i)/hosts, hostFlags...); err != nil {
-			return err
+		host, err := r.startHost(ctx, fmt.Sprint(run, "-", i+1), (workers+i)/hosts, append(hostFlags, "--slots", strconv.Itoa(slots))...)
+		if err != nil {
+			return nil, err
 		}
+		started = append(started, host)
 	}
 
 	// Counting connections is cheap, and listing a large fleet is not.
@@ -85,7 +89,7 @@ func (r *rehearsal) gather(ctx context.Context, run string, workers, others int,
 	if err == nil {
 		r.Say("%d workers connected in %.1f s.", workers+others, time.Since(began).Seconds())
 	}
-	return err
+	return started, err
 }
 
 // makeHistory checks each batch as it ends and then forgets it, so that the

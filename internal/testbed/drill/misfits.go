@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/testbed/cheat"
-	"github.com/twinstep/twinstep/internal/testbed/crowd"
 )
 
 // A misfit has so much memory, which is too little for any job.
@@ -25,15 +23,12 @@ func (m Misfits) play(ctx context.Context, r *rehearsal) error {
 		return err
 	}
 	// No run ends until the drill has measured, however long it takes to fill the fleet.
-	run, hurry := 10*time.Minute+2*m.Watch, make(chan struct{})
+	run := 10*time.Minute + 2*m.Watch
 	if err := r.rehearseRuns(ctx, run); err != nil { // or the leader would take them for brief ones, and open fewer
 		return err
 	}
-	fleet := crowd.Honest("large", m.Workers)
-	for i := range fleet {
-		fleet[i].Slots, fleet[i].Prover = m.Slots, crowd.Paced(run/stallSteps, hurry, func(cheat.Misdeed) {})
-	}
-	if _, err := r.hire(ctx, fleet); err != nil {
+	hosts, err := r.gather(ctx, "large", m.Workers, m.Slots, 0, "--pace", (run / stallSteps).String(), "--owners", "8")
+	if err != nil {
 		return err
 	}
 	jobs := newJobs(m.Workers*m.Slots, allOfSize(stallSide, stallSteps))
@@ -78,7 +73,12 @@ func (m Misfits) play(ctx context.Context, r *rehearsal) error {
 	r.Say("With the misfits: %v.", after)
 	r.Say("Roofline: %.2f cores, if an idle machine costs no more than a busy one.", before.cores*float64(m.Workers+m.Misfits)/float64(m.Workers))
 
-	close(hurry)
+	for _, host := range hosts { // their runs go on where they were, and no longer sleep
+		host.Kill()
+		if err := host.Start("--pace", "0"); err != nil {
+			return err
+		}
+	}
 	if err := r.awaitEnd(ctx, b); err != nil {
 		return err
 	}

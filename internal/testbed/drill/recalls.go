@@ -108,7 +108,7 @@ func (d Recalls) hireFleet(ctx context.Context, r *rehearsal, turned *atomic.Boo
 	if _, err := r.hire(ctx, liars); err != nil {
 		return err
 	}
-	if err := r.gather(ctx, "honest", d.Workers-d.Liars, d.Liars, "--pace", step.String()); err != nil {
+	if _, err := r.gather(ctx, "honest", d.Workers-d.Liars, 1, d.Liars, "--pace", step.String()); err != nil {
 		return err
 	}
 	// Each host has declared only its own part of an owner's machines.
