@@ -133,9 +133,9 @@ func (s *Supervisor) Check(w *estimate.Worker) {
 }
 
 // noteQuestion has the rules asked about what a run has signed, if that could matter. A drift nearly always shows in the
-// first section, so the dispute of a critical job can be foreseen.
+// first section, so the dispute of a critical job can be foreseen. A run that one plan has no time to compare is noted again later.
 func (s *Supervisor) noteQuestion(a *estimate.Attempt) {
-	if s.toWeigh(a) || s.toCompare(a) {
+	if s.toWeigh(a) || len(s.questions) < maxComparisons && s.toCompare(a) {
 		s.questions = append(s.questions, a)
 	}
 }

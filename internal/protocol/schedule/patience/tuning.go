@@ -12,6 +12,8 @@ const (
 	ShortestTick, longestTick = time.Second, 8 * time.Second
 	// A plan, and so an entry of the log, has at most this many commands.
 	MaxCommands = 4096
+	// A plan compares this many runs' prefixes with their jobs' roots. Each takes a read of the store.
+	maxComparisons = 512
 	// A new leader hears within this time from every node that is up.
 	RollCall = time.Second
 )

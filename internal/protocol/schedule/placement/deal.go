@@ -50,7 +50,7 @@ func (s *Scheduler) deal(q *estimate.Queue, r *ranking) (kept []*estimate.Job) {
 		}
 	}
 	if q.GrantedAt == s.Now { // the ranking does not know of this plan's grants yet
-		s.kinOf(r.timing).drawAt = s.Now + s.rankInterval()
+		s.kinOf(r.timing).drawAt = s.lived + s.rankInterval()
 		return kept
 	}
 	toCome, within := s.rootsToCome(q)

@@ -19,7 +19,7 @@ func (s *Scheduler) requestAllDraws() {
 		if len(q.Timings) == 0 {
 			s.Timing(q.Undrawn.Entries[0].Job)
 		}
-		if len(q.Timings) > 0 && s.Now >= s.kinOf(q.Timings[0]).drawAt {
+		if len(q.Timings) > 0 && s.lived >= s.kinOf(q.Timings[0]).drawAt {
 			k := s.kinOf(q.Timings[0])
 			if k.queues = append(k.queues, q); len(k.queues) == 1 {
 				due = append(due, k)
@@ -28,8 +28,8 @@ func (s *Scheduler) requestAllDraws() {
 		return false
 	})
 	slices.SortStableFunc(due, func(a, b *kin) int { return s.compare(a.queues[0], b.queues[0]) })
-	for _, k := range due {
-		if !s.Full() && s.visits < maxVisits {
+	for i, k := range due {
+		if i == 0 || !s.Full() && s.visits < maxVisits { // a plan that is full of grants must leave some for the next
 			s.requestDraws(k)
 		}
 		k.queues = nil
@@ -44,7 +44,7 @@ func (s *Scheduler) requestDraws(k *kin) {
 		s.Rand.Shuffle(len(k.queues), func(i, j int) { k.queues[i], k.queues[j] = k.queues[j], k.queues[i] })
 	}
 	q := k.queues[0]
-	q.Urgent, k.drawAt = s.IsUrgent(q), s.Now+max(s.rankInterval(), estimate.Negligible(q.Run)/2, s.unhurried/2)
+	q.Urgent, k.drawAt = s.IsUrgent(q), s.lived+max(s.rankInterval(), estimate.Negligible(q.Run)/2, s.unhurried/2)
 	r := s.rank(q, q.Undrawn.Pick(s.Rand, func(estimate.Waiting) bool { return true }))
 	c := &drawing{r: r}
 	// The ledger ranks a party last once it has failed this job, even a large party that has lost only one machine.
@@ -80,7 +80,7 @@ func (s *Scheduler) requestDraws(k *kin) {
 		}
 	}
 	if c.jobs() == 0 {
-		k.drawAt = s.Now + s.sweepInterval()
+		k.drawAt = s.lived + s.sweepInterval()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // A kin is the runs that one ranking serves.
 type kin struct {
 	ranking *ranking          // the latest
-	drawAt  time.Duration     // no draw is asked for before this
+	drawAt  time.Duration     // no draw is asked for until the leader has lived so long. Its clock may be far slower.
 	queues  []*estimate.Queue // within one plan: those that have jobs to draw
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
+	"github.com/twinstep/twinstep/internal/protocol/schedule/patience"
 	"github.com/twinstep/twinstep/internal/protocol/view"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -122,9 +123,9 @@ func (s *Scheduler) checkRecalls() {
 // sweepInterval is longer for a large fleet, and while all runs are so long that nothing turns on a few seconds.
 func (s *Scheduler) sweepInterval() time.Duration {
 	least := time.Duration(len(s.Active)+s.held+len(s.Line.Behind)) * sweepTimePerItem
-	// A new leader has yet to hear from the fleet.
+	// A new leader has yet to hear from the fleet, and no owner has a budget until a sweep has followed that.
 	settled := min(settledSweeps*least, s.Now/settledSweeps, longestSweepInterval)
-	return max(estimate.BriefRun/2, least, settled, estimate.Negligible(s.MeanRun), s.unhurried)
+	return max(estimate.BriefRun/2, min(least, max(s.SweptAt, patience.RollCall)), settled, estimate.Negligible(s.MeanRun), s.unhurried)
 }
 
 // longestDelay bounds the time between sweeps. A node that is down must be noticed well before its workers count as absent.
