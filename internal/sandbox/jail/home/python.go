@@ -13,7 +13,7 @@ import (
 
 // PythonAsks begins the path that Python gives to access. A variable's name follows, or nothing once it has made its copy,
 // or PythonAll if the program goes through that copy, as it does to make one of its own. A prefix follows that if the
-// caller is known to heed only the names that have it, as numba's settings do.
+// caller is known to heed only the names that have it, as the settings of numba and tqdm do.
 const PythonAsks, PythonAll = "/proc/self/twinstep/variable=", "="
 
 const pythonLines = `
@@ -43,8 +43,12 @@ def _twinstep():
             caller = sys._getframe()
             for _ in range(3):  # past os.environ and its items()
                 caller = caller.f_back or caller
-            is_numba = caller.f_globals.get("__name__") == "numba.core.config" and caller.f_code.co_name == "update"
-            access(b"` + PythonAsks + PythonAll + `" + (b"NUMBA_" if is_numba else b""), 0)
+            module, prefix = caller.f_globals.get("__name__"), ""
+            if module == "numba.core.config" and caller.f_code.co_name == "update":
+                prefix = "NUMBA_"
+            elif module == "tqdm.utils":
+                prefix = str(caller.f_locals.get("prefix", ""))
+            access(b"` + PythonAsks + PythonAll + `" + prefix.encode(), 0)
             return dict.__iter__(self)
 
     posix.environ.pop(b"` + decoy + `", None)

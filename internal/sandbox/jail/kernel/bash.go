@@ -28,9 +28,13 @@ func (p *Process) openForBash() (err error) {
 	return err
 }
 
-// settleVariables comes before each call. While bash copies, it asks only for memory.
+// settleVariables comes before each call. While bash or OpenMP copies, it asks only for memory.
 func (p *Process) settleVariables(call string) error {
-	if p.Copying != bashIsCopying || call == "brk" || call == "mmap" {
+	if call == "brk" || call == "mmap" {
+		return nil
+	} else if p.Copying&openMPIsCopying != 0 && call != "mprotect" && call != "munmap" { // as malloc does in a new thread
+		return p.showAfterOpenMP()
+	} else if p.Copying != bashIsCopying {
 		return nil
 	}
 	p.Copying, p.mm.forbidden = copied, nil

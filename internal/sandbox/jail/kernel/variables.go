@@ -18,6 +18,9 @@ const (
 	notCopied copying = iota
 	bashIsCopying
 	copied
+
+	// openMPIsCopying is added to one of those. See openmp.go.
+	openMPIsCopying copying = 4
 )
 
 func (p *Process) withheldPages() image.Span {
@@ -127,6 +130,9 @@ func (p *Process) ReadsVariable(addr uint64) (bool, error) {
 		return true, p.openForBash()
 	} else if isDecoy && (p.Copying == notCopied && p.fs.Home.HidesFromPython(p.mm.image.Path) || p.fs.Home.HidesWithheld()) {
 		p.showNames(false)
+	} else if isDecoy && p.isOpenMPCopying() {
+		p.Copying |= openMPIsCopying
+		p.showNames(false)
 	} else if err := p.fs.Home.ReadWithheld(p.fs.Home.Withheld[page/2]); err != nil {
 		return true, failure("%v", err)
 	}
@@ -144,12 +150,17 @@ func (p *Process) showNames(shown bool) {
 	}
 }
 
+// withholdAgain undoes that, and closes the decoy's page.
+func (p *Process) withholdAgain() error {
+	p.showNames(true)
+	return p.mm.mprotect(p.valueAddr(0), image.PageBytes, 0)
+}
+
 // answerPython takes what follows [home.PythonAsks].
 func (p *Process) answerPython(name string) error {
 	if name == "" && p.Copying == notCopied && len(p.fs.Home.Withheld) > 0 && p.fs.Home.PythonHasCopied(p.mm.image.Path) {
 		p.Copying = copied
-		p.showNames(true)
-		return p.mm.mprotect(p.withheldPages().Addr+image.PageBytes, image.PageBytes, 0)
+		return p.withholdAgain()
 	}
 	if name == home.PythonAll {
 		if err := p.fs.Home.ReadAllInPython(); err != nil {
