@@ -99,21 +99,17 @@ The first flip got no verdict, because [garbage stopped the referee](bugs/b3-jit
 
 Processor time, with start-up, beside a native run on the same busy core. Each figure is one run. All print what they do outside, PyTorch with AVX2.
 
-| model | today: native seconds | times native | with a trial that warms up: native seconds | times native |
+| model | the first stage: native seconds | times native | with a trial that warms up: native seconds | times native |
 | --- | --- | --- | --- | --- |
 | numba, a stencil | 16 | **2.2** | 13 | 1.08 |
 | Julia, the same | 21 | **2.4** | 50 | 1.17 |
 | JAX, the same | 100 | **1.5** | 31 | 1.02 |
 | PyTorch, two convolutions | 54 | **2.0** | 34 | 1.16 |
 
-Today's trials had 50 time steps, and the others as many as their jobs. So the columns differ in that too, though neither kind of trial reached its exit.
+The first stage's trials had 50 time steps, and the others as many as their jobs. So the columns differ in that too, though neither kind of trial reached its exit.
 
 **The time does not go on seals.** A trial's few seconds of translation end within the imports, so no meter ends a step of the model. Each job goes back once, and then runs in translation, in one very long step.
-The trial on the right does not count the time in which it keeps meeting new code ("Leave the time in which a trial meets new code out of its patience", which is not on main). It changes no rule, only which meters are chosen.
-It was left out because it lengthens the trial of every large program, from 26 s to 38 s for numba and from 54 s to 187 s for Julia, each on busy cores, and the gate has not run with it.
+The trial on the right did not count the time in which it kept meeting new code. Its code was never kept, so no commit has it.
+It was left out because it lengthened the trial of every large program, from 26 s to 38 s for numba and from 54 s to 187 s for Julia, each on busy cores.
 
-## What stands in the way
-
-- Generated code can have no meter. These four models pass through a library in each few time steps. One that does not, such as a time loop inside numba, would still go on in translation.
-- The copies of numba's start-up take 31 of the translator's 32 MiB.
-- LLVM's OpenMP copies its whole environment, so conda-forge's PyTorch needs `--clean-env`. It heeds only a few prefixes, but nothing tells the jail when it has finished copying.
+[The second stage](meters-in-generated-code.md) has the trial that was built in its place, meters in generated code, and today's figures.

@@ -789,6 +789,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [With a bucket, evidence filled a node's disk for good](b2-sweeps-1-evidence-filled-the-cache.md)
 - [Cached inputs of earlier nights failed a run that fits](b2-turns-1-cached-inputs-fail-a-run-that-fits.md)
 - [The referee could not judge a flip in a program with much code](b3-jit-1-garbage-stopped-the-referee.md)
+- [A jump to a meter's trap put undefined flags in a state](b4-jit-1-undefined-flags-at-a-meters-trap.md)
 - [A stranger ran a node out of memory with requests that no handler sees](blobs-1-requests-that-no-handler-sees.md)
 - [Refused uploads stopped a node when its ledger grew](blobs-4-refused-uploads-starve-the-ledger.md)
 - [Four large retries took a node of 2 GB to 2.6 GB](break-storage2-4-retries-overrun-a-node.md)

@@ -98,6 +98,14 @@ func (p *Process) trapped() (Stop, error) {
 	return 0, nil
 }
 
+// DoubtFlags is for a trap that ends a step. A stub has set all the flags by then, but a program can jump past that.
+func (p *Process) DoubtFlags() error {
+	if p.translator != nil && p.translator.HasUndefinedFlag() {
+		return unsure("a step ended while one of its flags was undefined, at " + p.program.image.Locate(p.Regs.Rip))
+	}
+	return nil
+}
+
 // doubtCopy marks a crash that a checking translation may have brought about.
 func (p *Process) doubtCopy(crash error) error {
 	if failure, ok := crash.(*Failure); ok && p.translator != nil && !p.translator.VouchesForCrash(p.Regs.Rip) {

@@ -310,6 +310,11 @@ func (t *Translator) VouchesForCrash(addr uint64) bool {
 // DefineFlags is for a parent that has set the process's flags itself.
 func (t *Translator) DefineFlags() { clear(t.memory[undefinedAt:][:flagBits]) }
 
+// HasUndefinedFlag is true only in a checking translation.
+func (t *Translator) HasUndefinedFlag() bool {
+	return t.isChecking() && slices.ContainsFunc(t.memory[undefinedAt:][:flagBits-1], func(undefined byte) bool { return undefined != 0 })
+}
+
 // keepsUndefinedFlag reports whether a state would hold one.
 func (t *Translator) keepsUndefinedFlag() bool {
 	for bit, undefined := range t.memory[undefinedAt:][:flagBits] {

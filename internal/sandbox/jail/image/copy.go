@@ -107,7 +107,10 @@ func (r *run) checkUnchanged(i instruction) {
 // A remedy, unless it is nil, takes the place of its last instruction.
 func (r *run) block(block []instruction, remedy *remedy) (next uint64, more bool) {
 	first, last := block[0], block[len(block)-1]
-	if r.order = append(r.order, first.addr); r.tallied {
+	if r.order = append(r.order, Block{Addr: first.addr}); r.tallied {
+		if r.img.IsGenerated(first.addr) {
+			r.order[len(r.order)-1].Page = r.process.Seal(PageOf(first.addr))
+		}
 		r.addKeepingFlags(talliesAt+8*(len(r.order)-1), 1)
 	}
 	count, counted := countOf(block), lastStop(block)

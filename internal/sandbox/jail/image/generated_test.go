@@ -8,7 +8,7 @@ import (
 
 // Otherwise it would give the processor's result in place, and another in translation.
 func TestNoPageRunsInPlaceOnWhichACopyWouldReplaceAnInstruction(t *testing.T) {
-	const nop, likely = 0x90, "\x0f\x0f\xc4\xc5\xd9\xf3\x66\x48\x01\xe1\x52\x53\xa2\xd0\x90\xf1\xf8\xfe\xc3"
+	const nop, likely = 0x90, "\x0f\x0f\xc4\xc5\xd9\xf3\x66\x48\x01\xe1\x52\x53\xa2\xd0\x90\xf1\xf8\xfe\xff\xc3"
 	img, random, found := new(Image), rand.New(rand.NewPCG(1, 2)), map[*remedy]bool{}
 	for range 1 << 20 {
 		code := bytes.Repeat([]byte{nop}, decodeBytes)
@@ -34,7 +34,8 @@ func TestNoPageRunsInPlaceOnWhichACopyWouldReplaceAnInstruction(t *testing.T) {
 }
 
 func TestOrdinaryGeneratedCodeRunsInPlace(t *testing.T) {
-	const stencil = "\xc5\xfd\x10\x04\xc7\xc4\xe2\xfd\xa8\xca\x48\x83\xc0\x04\x0f\x85\xec\xff\xff\xff\xc3"
+	const stencil = "\xc5\xfd\x10\x04\xc7\xc4\xe2\xfd\xa8\xca\x48\x83\xc0\x04\x0f\x85\xec\xff\xff\xff" +
+		"\x48\x89\xd9\xff\xd0\xc3" // mov %rbx, %rcx; call *%rax, which hold the bytes of fcos
 	if !new(Image).MayRunInPlace([]byte(stencil + "\x00\x00\x00")) {
 		t.Error("it may not")
 	}

@@ -132,6 +132,7 @@ type Image struct {
 	pinStubs   []Segment         // in order of address, without their data
 	meterTraps map[uint64]bool   // the addresses after them
 	originals  map[uint64]uint64 // the address of the program's instruction, by that of its copy in a meter's stub
+	patterns   []pattern
 
 	// While it is being loaded:
 	stretches []stretch

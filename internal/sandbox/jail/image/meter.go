@@ -28,6 +28,8 @@ type Meter struct {
 	// Unrolled says that the stub holds several copies of the loop around Addr, of which only
 	// one counts. To count every turn of a short loop would double its time.
 	Unrolled bool `json:"unrolled,omitempty"`
+	// Pattern, unless it is empty, says that the meter is for generated code. Addr is then an offset in it. See pattern.go.
+	Pattern string `json:"pattern,omitempty"`
 }
 
 const (
@@ -43,8 +45,15 @@ func (img *Image) AddMeters(meters []Meter) error {
 	if len(meters) > MaxMeters || slices.ContainsFunc(meters, func(m Meter) bool { return m.Weight > MaxWeight }) {
 		return errors.New("its meters are too many or too heavy")
 	}
-	img.meters, img.IsPaced = slices.Clone(meters), true
+	img.IsPaced = true
 	img.makeRoomForCopies()
+	for _, m := range meters {
+		if m.Pattern == "" {
+			img.meters = append(img.meters, m)
+		} else if err := img.addPattern(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -54,7 +63,7 @@ func (img *Image) installMeters() {
 	// Every stub is made of the code as it was before any meter.
 	paths := make([]meterPath, len(img.meters))
 	for n, m := range img.meters {
-		paths[n] = img.pathOf(m)
+		paths[n] = text{Image: img}.pathOf(m)
 	}
 	img.meterTraps, img.originals = map[uint64]bool{}, map[uint64]uint64{}
 	// From last to first, because a jump to a stub relies on the bytes that follow it.
@@ -75,7 +84,7 @@ func (img *Image) installMeters() {
 }
 
 // HasMeters reports whether it was given any.
-func (img *Image) HasMeters() bool { return len(img.meterTraps) > 0 }
+func (img *Image) HasMeters() bool { return len(img.meterTraps)+len(img.patterns) > 0 }
 
 // IsAfterMeter reports whether a meter's trap leaves a process at this address.
 func (img *Image) IsAfterMeter(addr uint64) bool { return img.meterTraps[addr] }
@@ -88,6 +97,22 @@ func (img *Image) instructionAt(addr uint64) instruction {
 	return instructionAt(addr, img.Constant(addr))
 }
 
+// A text is the code of an image, and a stretch of generated code, which may be empty.
+type text struct {
+	*Image
+	addr      uint64
+	generated []byte
+}
+
+func (img *Image) textOf(b Block) text { return text{img, PageOf(b.Addr), b.Page} }
+
+func (t text) instructionAt(addr uint64) instruction {
+	if addr-t.addr < uint64(len(t.generated)) {
+		return instructionAt(addr, t.generated[addr-t.addr:])
+	}
+	return t.Image.instructionAt(addr)
+}
+
 // A meterPath is the code that a meter's stub runs in place of the program.
 type meterPath struct {
 	code []instruction
@@ -97,22 +122,22 @@ type meterPath struct {
 	copies int
 }
 
-func (img *Image) pathOf(m Meter) meterPath {
-	block := blockFrom(img.instructionAt(m.Addr))
+func (t text) pathOf(m Meter) meterPath {
+	block := blockFrom(t.instructionAt(m.Addr))
 	counted := lastStop(block)
 	if counted < 0 {
 		return meterPath{}
 	}
 	p := meterPath{block[:counted+1], 0, counted, 1}
 	if m.Unrolled {
-		loop := img.loopAround(m.Addr)
+		loop := t.loopAround(m.Addr)
 		entry := indexAt(loop, m.Addr)
 		if entry < 0 {
 			return meterPath{}
 		}
 		p = meterPath{loop, entry, entry + counted, min(unrolledBytes/int(spanOf(loop).Size), maxCopies)}
 	}
-	if img.isPinned(spanOf(p.code)) {
+	if t.isPinned(spanOf(p.code)) {
 		return meterPath{}
 	}
 	for n, i := range p.code {
@@ -137,8 +162,8 @@ func (img *Image) isPinned(s Span) bool {
 }
 
 // loopAround returns the instructions of a short loop that holds addr, if it can be copied.
-func (img *Image) loopAround(addr uint64) (loop []instruction) {
-	last := img.instructionAt(addr)
+func (t text) loopAround(addr uint64) (loop []instruction) {
+	last := t.instructionAt(addr)
 	for ; last.length > 0 && last.addr-addr < maxLoopBytes; last = last.next() {
 		if top, ok := last.target(); ok && top <= addr {
 			break
@@ -148,7 +173,7 @@ func (img *Image) loopAround(addr uint64) (loop []instruction) {
 	if !ok || top > addr || last.end()-top > maxLoopBytes {
 		return nil
 	}
-	for i := img.instructionAt(top); i.addr <= last.addr; i = i.next() {
+	for i := t.instructionAt(top); i.addr <= last.addr; i = i.next() {
 		if f := i.flow(); f != toNext && f != ifCondition && f != byJump {
 			return nil
 		}
@@ -217,15 +242,16 @@ type Spot struct {
 	Exits  []uint64
 }
 
-// SpotIn returns the spot of the block that begins at this address, if it has one.
-func (img *Image) SpotIn(blockAddr uint64) (s Spot, ok bool) {
-	block := blockFrom(img.instructionAt(blockAddr))
+// SpotIn returns the spot of a block, if it has one.
+func (img *Image) SpotIn(b Block) (s Spot, ok bool) {
+	t := img.textOf(b)
+	block := blockFrom(t.instructionAt(b.Addr))
 	n := lastStop(block)
 	if n < 0 {
 		return s, false
 	}
 	s.Addr = block[n].addr
-	if p := img.pathOf(Meter{Addr: s.Addr, Unrolled: true}); p.copies > 0 {
+	if p := t.pathOf(Meter{Addr: s.Addr, Unrolled: true}); p.copies > 0 {
 		s.Copies, s.Exits = p.copies, []uint64{spanOf(p.code).End()}
 		for _, i := range p.code {
 			if target, ok := i.target(); ok && indexAt(p.code, target) < 0 && !slices.Contains(s.Exits, target) {
@@ -236,10 +262,11 @@ func (img *Image) SpotIn(blockAddr uint64) (s Spot, ok bool) {
 	return s, true
 }
 
-// RoomFor returns the address of an instruction that can be turned into a jump to a meter's
-// stub. It runs as often as the block that begins at blockAddr. The image does not change.
-func (img *Image) RoomFor(blockAddr uint64, unrolled bool) (addr uint64, ok bool) {
-	block := blockFrom(img.instructionAt(blockAddr))
+// RoomFor returns a meter, with no weight, at an instruction that can be turned into a jump to its stub. That runs as often
+// as the block at blockAddr. The image does not change. seen has the page of each [Block] of the trial, by its address.
+func (img *Image) RoomFor(blockAddr uint64, unrolled bool, seen map[uint64][]byte) (m Meter, ok bool) {
+	t := img.textOf(Block{blockAddr, seen[blockAddr]})
+	block := blockFrom(t.instructionAt(blockAddr))
 	block = block[:lastStop(block)+1]
 	// glibc jumps over a lock prefix while it has one thread. The instruction must still be there when it has more.
 	if before := img.Constant(blockAddr - 1); len(block) > 0 && block[0].onMemory() && bytes.HasPrefix(before, []byte{lock}) {
@@ -249,11 +276,19 @@ func (img *Image) RoomFor(blockAddr uint64, unrolled bool) (addr uint64, ok bool
 	slices.Reverse(block)
 	slices.SortStableFunc(block, func(a, b instruction) int { return min(b.length, jumpBytes) - min(a.length, jumpBytes) })
 	for _, i := range block {
-		p, trial := img.pathOf(Meter{Addr: i.addr, Unrolled: unrolled}), Image{taken: slices.Clone(img.taken)}
+		m = Meter{Addr: i.addr, Unrolled: unrolled}
+		p, trial := t.pathOf(m), Image{taken: slices.Clone(img.taken)}
 		i.code = bytes.Clone(i.code[:min(len(i.code), decodeBytes)])
-		if p.copies > 0 && i.code[0] != lock && trial.divert(i, func(a *assembler) { a.meter(p, 0) }) {
-			return i.addr, true
+		switch {
+		case p.copies == 0 || i.code[0] == lock:
+		case t.generated == nil:
+			ok = trial.divert(i, func(a *assembler) { a.meter(p, 0) })
+		case t.generatedPath(m).copies > 0:
+			m, ok = t.asPattern(m, seen)
+		}
+		if ok {
+			return m, true
 		}
 	}
-	return 0, false
+	return Meter{}, false
 }

@@ -26,7 +26,7 @@ type Translator struct {
 
 	out     assembler           // the code that has not been copied to memory yet
 	blocks  map[uint64]uint32   // the offset of each block's copy, by its address
-	order   []uint64            // the addresses of those, in the order of their tallies
+	order   []Block             // those, in the order of their tallies
 	buckets map[uint16]uint32   // what the table of indirect targets should hold
 	exits   map[uint32]exit     // by the offset after their trap
 	origins []origin            // in order of offset
@@ -125,12 +125,18 @@ func (t *Translator) Allow(instructions int64) {
 // Left returns how many of those are left.
 func (t *Translator) Left() int64 { return int64(t.word(leftAt)) }
 
-// Tallies yields how often each block has run since the last call, by its address.
-func (t *Translator) Tallies() iter.Seq2[uint64, uint64] {
-	return func(yield func(uint64, uint64) bool) {
-		for n, addr := range t.order {
+// A Block is one that has been copied. If it is generated code and has a tally, Page is what it was copied from.
+type Block struct {
+	Addr uint64
+	Page []byte
+}
+
+// Tallies yields how often each block has run since the last call.
+func (t *Translator) Tallies() iter.Seq2[Block, uint64] {
+	return func(yield func(Block, uint64) bool) {
+		for n, block := range t.order {
 			if runs := t.word(talliesAt + 8*n); runs > 0 {
-				if clear(t.memory[talliesAt+8*n:][:8]); !yield(addr, runs) {
+				if clear(t.memory[talliesAt+8*n:][:8]); !yield(block, runs) {
 					return
 				}
 			}

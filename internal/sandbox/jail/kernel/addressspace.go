@@ -39,6 +39,8 @@ type addressSpace struct {
 	ReadOnly, Kept []image.Span
 	// Runnable are the parts of its heap that it has asked to execute. See runnable.go.
 	Runnable []image.Span
+	// Meters are those that have been put there. See meters.go.
+	Meters []meter
 
 	// forbidden is what [addressSpace.forbiddenPages] last returned, unless the tables may have changed since.
 	forbidden     []image.Span
@@ -60,7 +62,7 @@ func (mm *addressSpace) isSound() bool {
 		return false
 	}
 	img, heap := mm.image, mm.image.Heap
-	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || !mm.soundRunnable() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
+	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || !mm.soundRunnable() || !mm.soundMeters() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
 		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) || !soundPages(mm.Unknown, img) ||
 		slices.ContainsFunc(slices.Concat(mm.Closed, mm.Unknown), func(s image.Span) bool { return mayHoldCode(img, s) }) {
 		return false
@@ -144,6 +146,7 @@ func (mm *addressSpace) mremap(addr, size, newSize, flags uint64) (uint64, error
 	if err != nil {
 		return 0, err
 	}
+	mm.liftMeters(old)
 	from, _ := mm.memory.Memory(addr, size)
 	to, _ := mm.memory.Memory(newAddr, size)
 	copy(to, from)
@@ -252,6 +255,7 @@ func (mm *addressSpace) madvise(addr, size, advice uint64) error {
 			}
 		}
 		for _, s := range cleared {
+			mm.liftMeters(s)
 			mm.memory.Clear(s)
 		}
 	default:

@@ -100,7 +100,7 @@ func (p *Process) copyMemory(l *Lane) (*addressSpace, error) {
 		return nil, err
 	}
 	other := *mm
-	other.memory, other.Shared, other.Loaded = memory, slices.Clone(mm.Shared), slices.Clone(mm.Loaded)
+	other.memory, other.Shared, other.Loaded, other.Meters = memory, slices.Clone(mm.Shared), slices.Clone(mm.Loaded), slices.Clone(mm.Meters)
 	for _, spans := range []*[]image.Span{&other.Mapped, &other.WereWritable, &other.Unknown, &other.FromFiles, &other.Closed, &other.ReadOnly, &other.Kept, &other.Runnable} {
 		*spans = slices.Clone(*spans)
 	}

@@ -87,6 +87,7 @@ func (p *Process) mmap(addr, size, flags, descriptor, offset uint64) (uint64, er
 		if err := cmp.Or(p.mm.unshare(span), p.mm.occupy(span)); err != nil {
 			return 0, err
 		}
+		p.mm.liftMeters(span)
 		p.mm.memory.Clear(span)
 	}
 	if p.mm.FromFiles = without(p.mm.FromFiles, span); file != nil && p.mm.image.Heap.Holds(span.Addr, span.Size) {

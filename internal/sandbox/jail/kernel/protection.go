@@ -72,6 +72,7 @@ func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 			isClosed := protection == 0 && !mayHoldCode(mm.image, span)
 			mm.Closed = marked(mm.Closed, span, isClosed)
 			mm.ReadOnly = marked(mm.ReadOnly, span, !isClosed && protection&mayWritePage == 0)
+			mm.placeMeters(span)
 		}
 	}
 	for _, m := range mm.Shared {

@@ -23,6 +23,7 @@ func (mm *addressSpace) markRunnable(span image.Span, mayRun bool) error {
 	if !mm.image.IsGenerated(span.Addr) || span.Size == 0 || !mayRun && !overlaps(mm.Runnable, span) {
 		return nil
 	}
+	mm.liftMeters(span)
 	spans := without(mm.Runnable, span)
 	if mayRun {
 		spans = append(spans, span)
@@ -50,8 +51,10 @@ func (p *Process) writeMemoryFile(f *openFile, data []byte, addr uint64) error {
 		overlaps(mm.Kept, span) {
 		return unanswered("write to %.100q, other than for private memory of its own from mmap", f.Name)
 	}
+	mm.liftMeters(span)
 	view, _ := mm.memory.Memory(span.Addr, span.Size)
 	copy(view, data)
+	mm.placeMeters(span)
 	return nil
 }
 

@@ -165,7 +165,7 @@ func codeBox(c *coder, b *mail.Box) {
 func codeRare(c *coder, j *Job) {
 	threads := slices.DeleteFunc(slices.Collect(j.threads), func(t *thread) bool { return t == nil }) // as a hostile state may have
 	spaces := slices.Collect(j.spaces)
-	generates := slices.ContainsFunc(spaces, func(mm *addressSpace) bool { return len(mm.Runnable) > 0 })
+	generates := slices.ContainsFunc(spaces, func(mm *addressSpace) bool { return len(mm.Runnable)+len(mm.Meters) > 0 })
 	hasChoices := slices.ContainsFunc(threads, func(t *thread) bool { return len(t.Cores)+len(t.Name) > 0 })
 	goesOn := func(hasMore bool) bool { return c.isReading && len(c.data) > 0 || !c.isReading && hasMore }
 	if !goesOn(hasChoices || generates) {
@@ -180,6 +180,11 @@ func codeRare(c *coder, j *Job) {
 	}
 	for _, mm := range spaces {
 		list(c, &mm.Runnable, maxForbidden, codeSpan)
+		list(c, &mm.Meters, maxMeters, func(c *coder, m *meter) {
+			numbers(c, &m.Addr, &m.Stub)
+			codeSpan(c, &m.Copied)
+			c.bytes(&m.Replaced, image.JumpBytes)
+		})
 	}
 }
 
@@ -392,7 +397,7 @@ func codeAddressSpace(c *coder, mm *addressSpace) {
 		c.flags(&m.MayWrite, &m.Private)
 	})
 	if c.isReading {
-		mm.forbidden, mm.Runnable = nil, nil // see [codeRare]
+		mm.forbidden, mm.Runnable, mm.Meters = nil, nil, nil // see [codeRare]
 	}
 }
 

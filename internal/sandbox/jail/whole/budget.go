@@ -85,7 +85,8 @@ func (b *budget) mayTrap(p *process) bool {
 	if b.isBoundary != nil {
 		return b.isBoundary(p)
 	}
-	return p.image.IsAfterMeter(p.Regs.Rip)
+	// A stub in generated code has no fixed place. It traps only when the count has run out, at which no other honest trap can come.
+	return p.image.IsAfterMeter(p.Regs.Rip) || p.image.IsGenerated(p.Regs.Rip) && p.counter() <= 0
 }
 
 // slicesPerStep says how short the first slice is, beside a [Pace.Step].

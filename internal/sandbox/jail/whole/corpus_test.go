@@ -238,13 +238,12 @@ func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[str
 		want = nil // the calls of a named function move the clock, and so the ends of its sleeps
 	}
 	unmetered := must(Load(&b, corpusMemory, time.Hour))
-	profiles := map[string]*profile{}
-	_, err := unmetered.profile(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour, new(Trial), profiles)
+	surveyed, err := unmetered.survey(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour, new(Trial))
 	if err != nil {
 		t.Fatal(err)
 	}
-	windows := profiles[unmetered.image.Path].windows
-	fitted := fit(unmetered.image, windows)
+	seen := surveyed.profiles[unmetered.image.Path]
+	fitted := fit(seen)
 	run := func(how string, meters []image.Meter, translated bool) string {
 		const slowly = 20 // so that even a short program has many steps
 		b.Pace = Pace{Meters: meters, Speed: slowly}
@@ -272,21 +271,21 @@ func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[str
 		t.Error("its states in a checking translation are not those at full speed")
 	}
 	checking = false
-	root += run("with no meters", nil, true) + run("with meters everywhere", metersEverywhere(unmetered.image, windows), false)
+	root += run("with no meters", nil, true) + run("with meters everywhere", metersEverywhere(seen), false)
 	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(root)))
 }
 
 // metersEverywhere returns as many as a build may have, spread over the code that a trial ran, and unrolled where they can be.
-func metersEverywhere(img *image.Image, windows []window) (meters []image.Meter) {
-	all := slices.DeleteFunc(candidates(img, windows), func(c candidate) bool { return len(c.hits) == 0 })
+func metersEverywhere(seen *profile) (meters []image.Meter) {
+	all := slices.DeleteFunc(candidates(seen, seen.windows), func(c candidate) bool { return len(c.hits) == 0 })
 	rand.New(rand.NewPCG(1, 2)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	for _, unrolled := range []bool{true, false} {
 		for _, c := range all {
 			if c.unrolled != unrolled || len(meters) == image.MaxMeters {
 				continue
 			}
-			if addr, ok := img.RoomFor(c.block, unrolled); ok {
-				meters = append(meters, image.Meter{Addr: addr, Weight: 10, Unrolled: unrolled})
+			if m, ok := seen.image.RoomFor(c.block, unrolled, seen.blocks); ok {
+				meters = append(meters, image.Meter{Addr: m.Addr, Weight: 10, Unrolled: unrolled})
 			}
 		}
 	}

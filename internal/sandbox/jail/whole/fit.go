@@ -14,8 +14,10 @@ import (
 // A window is a stretch of a trial.
 type window struct {
 	instructions float64
-	stateBytes   uint64
-	runs         []blockRuns
+	// surplus is the weight that it wants beyond those.
+	surplus    float64
+	stateBytes uint64
+	runs       []blockRuns
 }
 
 type blockRuns struct{ addr, runs uint64 }
@@ -53,6 +55,8 @@ const (
 	fineInstructions, doublingCost = 1 << 14, 0.002
 	// A meter is worth having if it lowers the cost by this share of the trial.
 	leastGain = 0.001
+	// A trial of fewer instructions is mostly start-up.
+	shortTrial = 1 << 28
 )
 
 // unmeteredCosts are what a window with no meter is taken to cost, in successive rounds of choosing. In the end that
@@ -61,7 +65,7 @@ var unmeteredCosts = []float64{0.1, 0.4, 20}
 
 // A choice is the meters that have been chosen so far.
 type choice struct {
-	img     *image.Image
+	seen    *profile
 	windows []window
 	chosen  []candidate
 	meters  []image.Meter
@@ -69,13 +73,17 @@ type choice struct {
 }
 
 // fit returns meters whose weights add up to about the instructions of each window.
-func fit(img *image.Image, windows []window) []image.Meter {
-	windows = joinShort(windows)
-	c, all := choice{img: img, windows: windows, hits: make([]float64, len(windows))}, candidates(img, windows)
+func fit(seen *profile) []image.Meter {
+	windows := joinShort(seen.windows)
+	c, all := choice{seen: seen, windows: windows, hits: make([]float64, len(windows))}, candidates(seen, windows)
 	for _, cost := range unmeteredCosts {
 		c.addBest(slices.Clone(all), cost)
 	}
-	for i, weight := range c.weights() {
+	weights := c.weights()
+	if instructionsIn(windows) >= shortTrial {
+		weights = c.fillGaps(all, c.addOutermost(all, weights))
+	}
+	for i, weight := range weights {
 		c.meters[i].Weight = uint32(min(max(math.Round(weight), 1), image.MaxWeight))
 	}
 	return c.meters
@@ -84,7 +92,7 @@ func fit(img *image.Image, windows []window) []image.Meter {
 // joinShort joins the early windows of all but the shortest trials. Or else a meter that is passed
 // once in each time step would miss some of them, and lose to a costly one in the inner loop.
 func joinShort(windows []window) (joined []window) {
-	const shortTrial, mostWindows = 1 << 28, 64
+	const mostWindows = 64
 	total := instructionsIn(windows)
 	if total < shortTrial {
 		return windows
@@ -95,6 +103,7 @@ func joinShort(windows []window) (joined []window) {
 		}
 		last := &joined[len(joined)-1]
 		last.instructions, last.runs = last.instructions+w.instructions, append(last.runs, w.runs...)
+		last.surplus += w.surplus
 	}
 	return joined
 }
@@ -135,20 +144,20 @@ func (c *choice) gain(m candidate, unmeteredCost float64) (gain float64) {
 	return gain
 }
 
-// add does nothing if there is no room for the meter.
+// add does nothing if there is no room for the meter, or if it is there already.
 func (c *choice) add(m candidate) {
-	addr, ok := c.img.RoomFor(m.block, m.unrolled)
-	if !ok || slices.ContainsFunc(c.chosen, func(other candidate) bool { return other.block == m.block }) {
+	meter, ok := c.seen.image.RoomFor(m.block, m.unrolled, c.seen.blocks)
+	if !ok || meter.Pattern != "" && !image.HasRoomForPattern(c.meters) || slices.ContainsFunc(c.chosen, func(other candidate) bool { return other.block == m.block }) {
 		return
 	}
-	c.meters, c.chosen = append(c.meters, image.Meter{Addr: addr, Unrolled: m.unrolled}), append(c.chosen, m)
+	c.meters, c.chosen = append(c.meters, meter), append(c.chosen, m)
 	for _, h := range m.hits {
 		c.hits[h.window] += h.times
 	}
 }
 
 // candidates returns a plain meter for each spot that the trial passed, and an unrolled one if the spot is in a short loop.
-func candidates(img *image.Image, windows []window) (all []candidate) {
+func candidates(seen *profile, windows []window) (all []candidate) {
 	type spot struct {
 		image.Spot
 		plain, unrolled candidate
@@ -159,7 +168,7 @@ func candidates(img *image.Image, windows []window) (all []candidate) {
 		for _, b := range w.runs {
 			s, known := ofBlock[b.addr]
 			if !known {
-				if found, ok := img.SpotIn(b.addr); ok {
+				if found, ok := seen.image.SpotIn(image.Block{Addr: b.addr, Page: seen.blocks[b.addr]}); ok {
 					if s = spots[found.Addr]; s == nil {
 						s = &spot{Spot: found}
 					}
@@ -198,7 +207,7 @@ func (c *choice) weights() []float64 {
 	meters, windows, hits := c.chosen, c.windows, c.hits
 	wanted, carried := make([]float64, len(windows)), 0.0
 	for n, w := range windows {
-		if carried += w.instructions; hits[n] > 0 {
+		if carried += w.instructions + w.surplus; hits[n] > 0 {
 			wanted[n], carried = carried, 0
 		}
 	}

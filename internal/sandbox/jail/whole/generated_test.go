@@ -31,12 +31,19 @@ var (
 // patientPace has steps of 5,000 instructions, each of which may take a tenth of a second at full speed.
 var patientPace = Pace{Speed: 1, Step: 5 * time.Millisecond}
 
+// generatorsMeters are for the start of each function of testdata/generates.c, for a loop in which the jump takes two instructions, and for a piece with live flags.
+var generatorsMeters = []image.Meter{
+	{Pattern: "55bd07000000b8", Addr: 1, Weight: 700},
+	{Pattern: "8d44400183e90175f7", Addr: 4, Weight: 30, Unrolled: true},
+	{Pattern: "3d........890683d000", Weight: 2000},
+}
+
 // buildsOf returns a static executable with each kind of step: by a meter, by counted instructions, and by calls of advance.
 func buildsOf(executable string) []*Program {
 	named := must(Load(must(Gather(executable, nil, "advance", 1, memoryBytes)), memoryBytes, time.Hour))
 	counted, pace := withAutomaticSteps(named, patientPace), patientPace
 	addr, _ := counted.image.Symbol("advance")
-	pace.Meters = []image.Meter{{Addr: addr, Weight: 3000}}
+	pace.Meters = append([]image.Meter{{Addr: addr, Weight: 3000}}, generatorsMeters...)
 	return []*Program{withAutomaticSteps(named, pace), counted, named}
 }
 
@@ -233,5 +240,20 @@ func TestWhatAProgramDoesToItsTranslatorDoesNotReachALaterStep(t *testing.T) {
 	usual, restored := endingOf(t, named, newJob(chunk.Map{}, "spoil"), func(*instance) {}), endingOf(t, named, newJob(chunk.Map{}, "spoil"), restore)
 	if usual.printed != "0" || !usual.equals(restored) {
 		t.Errorf("got %v, and %v with restores", usual, restored)
+	}
+}
+
+func TestAMeterInGeneratedCodeIsLiftedBeforeThatChangesOrMoves(t *testing.T) {
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	executable, pace := jailtest.Compile(t, "testdata/lifts.c", "-static", "-w"), patientPace
+	pace.Meters = []image.Meter{{Pattern: "b8........83c002c3", Weight: 1 << 20}, {Pattern: "eb0239ff0f94c0", Addr: 2, Weight: 1 << 20}}
+	p := withAutomaticSteps(must(Load(must(Gather(executable, nil, "advance", 1, memoryBytes)), memoryBytes, time.Hour)), pace)
+	if first := checkedEndingOf(t, p, "look").printed; first != "e9" {
+		t.Fatalf("its function begins with %s, which is no jump", first)
+	}
+	usual, want := endingOf(t, p, newJob(chunk.Map{}), atRandom(1)), string(must(exec.Command(executable).Output()))
+	if usual.printed != want || !usual.equals(checkedEndingOf(t, p)) {
+		t.Errorf("it printed %q (%v), and outside %q", usual.printed, usual.err, want)
 	}
 }

@@ -79,6 +79,8 @@ func (l *lane) advance() {
 			}
 		case stop == jail.Trap && !b.mayTrap(p):
 			l.err = p.strayTrap()
+		case stop == jail.Trap:
+			l.stop, l.err = stop, p.DoubtFlags()
 		default:
 			l.stop, l.err, p.Counted = stop, err, p.Counted || stop == jail.Counted
 		}

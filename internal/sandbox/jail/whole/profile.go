@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -19,11 +18,11 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 		return nil, errors.New("the build has its meters already")
 	}
 	t := &Trial{Pace: Pace{Step: p.build.Pace.Step}}
-	profiles := map[string]*profile{}
-	windows, err := p.profile(start, patience, t, profiles)
+	s, err := p.survey(start, patience, t)
 	if err != nil {
 		return nil, err
 	}
+	profiles, windows := s.profiles, s.windows
 	b := *p.build
 	for path, seen := range profiles {
 		// What a tool has done briefly says little of what it will do after the trial's end, and a step that no meter ends is taken again.
@@ -32,12 +31,12 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 		switch {
 		case len(profiles) > 1 && (!t.Exited || t.hasDeadline) && instructionsIn(seen.windows) < fewInstructions:
 		case path == p.image.Path:
-			t.Pace.Meters = fit(seen.image, seen.windows)
+			t.Pace.Meters = fit(seen)
 		case t.Pace.Others == nil:
 			t.Pace.Others = map[string][]image.Meter{}
 			fallthrough
 		default:
-			t.Pace.Others[path] = fit(seen.image, seen.windows)
+			t.Pace.Others[path] = fit(seen)
 		}
 	}
 	b.Pace, b.Sweeps = t.Pace, p.others.sweeps
@@ -47,7 +46,7 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 	}
 	defer metered.jail.Close()
 	defer metered.others.close()
-	if t.Pace.Speed, err = metered.speed(start, patience, instructionsIn(windows)); err != nil {
+	if t.Pace.Speed, err = metered.speed(start, patience, s.startUp, instructionsIn(windows)); err != nil {
 		return nil, err
 	}
 	var steps float64
@@ -63,89 +62,20 @@ func isCleanExit(err error) bool {
 	return exited && exit.Status == 0
 }
 
-// callsInTrialsPart take about a second. A script spends its time on calls, so a part of its trial would otherwise pass the limit on a step.
-const callsInTrialsPart = 50 * callsPerStep
-
-// A profile is what the processes of one executable have run, in each window in which any has.
-type profile struct {
-	image   *image.Image
-	windows []window
+func isOutOfTime(err error) bool {
+	failure, ok := errors.AsType[*jail.Failure](err)
+	return ok && failure.OutOfTime
 }
 
-// profile fills those in, by path. It returns the windows of the whole job, without their runs.
-func (p *Program) profile(start func(program.Program) (program.Instance, error), patience time.Duration, t *Trial, profiles map[string]*profile) (windows []window, err error) {
-	// The first windows are short, so that even a trial of a few turns has some that its main loop fills.
-	// Each later one is a share of all before it, so a trial of any length has about a thousand.
-	const shortWindows, parts, mostEntries = 512, 32, 1 << 22
-	started, err := start(p)
-	if err != nil {
-		return nil, err
-	}
-	m := started.(*instance)
-	defer m.Close()
-	var took time.Duration
-	var memory gauge
-	var total int64
-	var zeros float64 // the sum of each window's, times its instructions
-	for entries := 0; !t.Exited && took < patience && entries < mostEntries; {
-		allowed := int64(leastInstructions)
-		if len(windows) >= shortWindows {
-			allowed = max(allowed, total/parts)
-		}
-		before := took
-		var taken int64             // by the lane that has run most
-		isOpen := map[string]bool{} // whether an executable has a window for this one
-		m.allow(p.stepLimit + patience)
-		err := m.run(budget{
-			work: allowed, calls: callsInTrialsPart,
-			prepare: func(s *share) { s.translator, s.counts, s.began = s.Translate(true), true, s.OwnTime() },
-			finish: func(s *share) error {
-				path := s.image.Path
-				seen := cmp.Or(profiles[path], &profile{image: s.image})
-				if profiles[path] = seen; !isOpen[path] {
-					seen.windows, isOpen[path] = append(seen.windows, window{}), true
-				}
-				w := &seen.windows[len(seen.windows)-1]
-				for addr, runs := range s.translator.Tallies() {
-					w.runs, entries = append(w.runs, blockRuns{addr, runs}), entries+1
-				}
-				w.instructions += float64(max(s.spent, 1))
-				s.lane.ran += uint64(max(s.spent, 1))
-				s.lane.known, taken, took = s.lane.ran, max(taken, int64(s.lane.ran)), took+s.OwnTime()-s.began
-				return nil
-			},
-		})
-		if err == nil && m.lane.kernel.MayBeInterrupted() { // or a loop that waits for another process would be all that the trial sees
-			err = m.passWork()
-		}
-		if err == nil {
-			err = m.settleUnlessEndless(uint64(len(windows)))
-		}
-		if t.Exited = isCleanExit(err); err != nil && !t.Exited {
-			return nil, m.explain(err)
-		}
-		if memory.isFilling(m, took-before) {
-			took = before
-		}
-		w := window{instructions: float64(taken), stateBytes: m.lane.running.stateBytes()}
-		windows, total = append(windows, w), total+taken
-		t.MemoryBytes = max(t.MemoryBytes, w.stateBytes)
-		zeros += w.instructions * max(0, float64(m.lane.running.touchedBytes())-float64(w.stateBytes))
-	}
-	if mean := zeros / float64(total); mean > bytesPerStep {
-		t.Pace.ZeroBytes = powerOfTwo(mean)
-	}
-	if t.MemoryBytes > 2*bytesPerStep {
-		const precision = 4 // a few pages more must seldom make another build
-		unit := uint64(powerOfTwo(float64(t.MemoryBytes>>20) / precision))
-		t.Pace.StateMiB = (t.MemoryBytes>>20 + unit/2) / unit * unit
-	}
-	t.Limit, t.Observed, t.hasDeadline = m.enoughMemory(), m.observed(), m.kernel.Observed().HasDeadline
-	return windows, nil
+// isProgramsEnd is true of any exit or failure. A run that goes beyond the trial's patience may meet one for want of a file.
+func isProgramsEnd(err error) bool {
+	_, exited := errors.AsType[*kernel.Exit](err)
+	_, failed := errors.AsType[*jail.Failure](err)
+	return exited || failed
 }
 
-// speed returns the weight that the meters take in a microsecond.
-func (p *Program) speed(start func(program.Program) (program.Instance, error), patience time.Duration, instructions float64) (uint32, error) {
+// speed returns the weight that the meters take in a microsecond, once the start-up is over.
+func (p *Program) speed(start func(program.Program) (program.Instance, error), patience, startUp time.Duration, instructions float64) (uint32, error) {
 	// It takes the fastest part of the run, since the start-up and a busy machine make others slower.
 	const parts = 3
 	// A shorter run is mostly the dynamic linker, which says little about the job.
@@ -156,7 +86,7 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	}
 	m := started.(*instance)
 	defer m.Close()
-	m.allow(p.stepLimit + longest)
+	m.allow(p.stepLimit + startUp + longest)
 	var speed float64
 	var total time.Duration
 	var memory gauge
@@ -177,11 +107,15 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 			},
 		})
 		// The job has run already, so to be out of time only ends the measurement.
-		if failure, _ := errors.AsType[*jail.Failure](err); err != nil && !isCleanExit(err) && (failure == nil || !failure.OutOfTime) {
+		if err != nil && !isCleanExit(err) && !isOutOfTime(err) && (startUp == 0 || !isProgramsEnd(err)) {
 			return 0, m.explain(err)
 		}
-		speed, total = max(speed, float64(weight)/float64(took.Microseconds()+1)), total+took
-		if left -= max(weight, 1); !memory.isFilling(m, took) {
+		latest, isFilling := float64(weight)/float64(took.Microseconds()+1), memory.isFilling(m, took)
+		if total += took; total-took < startUp && err == nil {
+			speed = latest
+			continue
+		}
+		if speed, left = max(speed, latest), left-max(weight, 1); !isFilling {
 			part++
 		}
 	}

@@ -39,7 +39,7 @@ static void distance(struct region *r, int to) { number(r->want + to - out - 4);
 /* These add to (%rdi) what depends on the processor. */
 static void pinned(struct region *r) {
 	const char *sumOfFloats = "\x66\x0f\x7e\xc2\x01\x17"; /* movd %xmm0, %edx; add %edx, (%rdi) */
-	switch (below(11)) {
+	switch (below(12)) {
 	case 0: CODE("\x50\x53\xb8\x01\0\0\0\x0f\xa2\x01\x07\x01\x0f\x5b\x58"); return; /* cpuid */
 	case 1: CODE("\x50\x31\xc9\x0f\x01\xd0\x01\x07\x58"); return;                   /* xgetbv */
 	case 2: CODE("\x50\x0f\x31\x01\x07\x58"); return;                               /* rdtsc */
@@ -50,6 +50,7 @@ static void pinned(struct region *r) {
 	case 7: CODE("\xf3\x0f\x2a\xc0\xeb\x01\xba\x0f\x53\xc0\x90"); break;            /* rcpps inside a mov */
 	case 8: CODE("\x50\xdb\x04\x24\xd9\xfe\xdb\x7f\x08\x58"); return;               /* fildl; fsin; fstpt 8(%rdi) */
 	case 9: CODE("\x50\xdb\x04\x24\xd9\xeb\xd9\xf1\xdb\x7f\x08\x58"); return;       /* fildl; fldpi; fyl2x; fstpt */
+	case 10: CODE("\x50\xdb\x04\x24\xd9\xff\xdb\x7f\x08\x58"); return;      /* fildl; fcos; fstpt */
 	default: CODE("\x50\xd9\xeb\x6a\x64\xdb\x04\x24\xd9\xe8\xd9\xfd\xdd\xd9\xd9\xf8\xdb\x7f\x08\xdd\xd8\x58\x58"); return; /* 2^100 fprem pi */
 	}
 	bytes(sumOfFloats, 6);

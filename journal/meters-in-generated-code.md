@@ -1,0 +1,65 @@
+# Meters in generated code, and a trial that warms up
+
+## The problem
+
+After [the first stage](generated-code.md), numba, JAX, PyTorch and Julia took 1.5 to 2.4 times native. No meter ended a step of the model, so each job went back and then ran in translation. There were four causes, and each hid the next:
+
+1. The trial ended within the imports, or within the compiler.
+2. Generated code could have no meter.
+3. The best meter lay in a branch that fell silent as the model settled.
+4. A page of hot code held the bytes of `fcos` by chance, and so ran only as a copy.
+
+## A meter in code that the job has yet to make
+
+| design | what became of it |
+| --- | --- |
+| Run a metered page as a copy. | Not built. Every return into that page would fault, or else the whole process stays in translation: 2.2 times native for column physics. |
+| A hardware breakpoint. | Not built. It changes no byte, but each hit is a stop of 25 µs, so only a loop of over 0.5 ms could have one. A processor has four. |
+| Let the job fit its own meters, as a part of its state. | Not built. The fit would become a rule that never changes, and the step that enters the new loop must still run to its limit in translation. |
+| **The kernel writes a jump and a stub into the heap.** | Built. |
+
+A build has the bytes around the meter, with dots for addresses. When `mprotect`, or a write to `/proc/self/mem`, makes read-only code that has them, the kernel maps a page for the stub and writes the jump.
+Both are state, and are generated code like any other. So seals, copies and the check needed no new rule. A call that changes or moves that code first lifts the meter.
+The price is that a program which reads its code sees the jump, as it does in an executable.
+
+We first wanted an instruction of five bytes. Julia's time loop had none, and a heap has no room for [a jump that overlaps](automatic-steps.md) the next instruction. A jump may now take several,
+if the flags are live at all but the first and no bytes look like a jump to them. Compilers keep no flags across a jump through a pointer, so nothing else can lead there.
+
+## The main path
+
+The fit put the meter of the column physics in `pow`, which took a third of the trial and none of the job's later part. So it is not only rare branches that fall silent.
+Dominators would have called that meter sound, since Julia calls through registers. The study's cure, to meter only the hottest blocks, costs 12 instructions in each cell.
+
+Of all that runs at a steady rate in a trial's last quarter, what runs least often is mostly the loop of the time steps. It now gets a meter, and half of the weight.
+A job that loses either half has steps twice as long, and its patience is six times. Windows that get under a third of their weight get more meters too: Veros had one for all its phases, and went back in its fifth step.
+A trial of under 2^28 instructions is fitted as before, so no pinned root moved.
+
+## A trial that warms up
+
+A trial runs in translation for its 10 s, as before. If it is then still meeting new blocks, it takes turns between 50 ms of that and 300 ms at full speed, until it has been in known code for 2 s.
+Each sample stands for its skip. So only a program that is still starting has a longer trial, by about twice its native start-up, since its speed is measured after that.
+
+We did not skip from the start, which would be quicker. A short trial would then lose its whole main loop in one skip.
+
+## The bytes of fcos
+
+`mov %rbx, %rcx; call *%rax` holds `d9 ff`. `fcos` is now replaced in generated code only if another instruction of the x87 follows, as one that stores its result does. Elsewhere it runs as it is, and stops the check.
+
+## Variables
+
+LLVM's OpenMP copies the environment twice as it starts. Our first rule believed a return address anywhere on the stack, and so only once. But the library calls `strlen` itself, which leaves that address on top.
+It finds no withheld variable until its next call that is not for memory. Its own settings describe a machine, and are never withheld. Veros needed `--clean-env` for tqdm, which heeds one prefix, as numba does.
+
+## An independent attempt to break it
+
+It ran 108 random programs under 32 hostile patterns each, and traps of four kinds with a forged count. No two runs differed, and the check refused 7. It found that a program which copies its read-only code and runs the copy crashes.
+It only read the rule for OpenMP, and doubted that a call always follows the copy. With conda-forge's library, a `getenv` straight after each of four first calls was noticed, also with `KMP_AFFINITY=disabled`.
+
+Reading for another attack showed that a jump straight to a meter's trap [put undefined flags in a state](bugs/b4-jit-1-undefined-flags-at-a-meters-trap.md).
+
+## What stands in the way
+
+- A page whose bytes look like another pinned instruction still runs as a copy, and takes the process with it until its next stop.
+- A stub's page lies beside the mapped memory around its code. If gigabytes are mapped after the code's room, that can be too far for a jump.
+- A trial that exits during a skip has not seen its end. A compiler that stays in known code for 2 s ends the warming up early.
+- Code that is writable, or mapped from a file, has no meter.
