@@ -122,6 +122,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
 | [Generated code runs on sealed pages](generated-code.md) | Seals are no part of a state, and one rule keeps every copy true. numba, JAX, PyTorch and Julia run. |
 | [Meters in generated code, and a trial that warms up](meters-in-generated-code.md) | The kernel writes them into the state, so the check needs no new rule. |
+| [Small writes are buffered inside the process](buffered-writes.md) | Only where a trial made many, and only while nothing could tell. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
 | [A job has the estimates of the lab's processor](the-labs-estimates.md) | GROMACS gives the trajectory that it gives at home, for a fifth more time. |
 | [What became of the 18 known wrong results](wrong-results.md) | Most that remain look exactly like a command that is right. |

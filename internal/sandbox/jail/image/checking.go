@@ -303,6 +303,10 @@ func (t *Translator) VouchesForCrash(addr uint64) bool {
 	}
 	code, _ := t.codeFrom(origin)
 	i := instructionAt(origin, code)
+	// Processors differ in how much a string instruction has stored by then, and what is in a buffer of writes still reaches the files.
+	if t.img.BuffersWrites() && i.table == 0 && !i.vex && (i.opcode&^1 == 0xa4 || i.opcode&^1 == 0xaa) {
+		return false
+	}
 	_, relative := i.relativeOperand()
 	return i.length > 0 && i.flow() == toNext && !relative && bytes.HasPrefix(t.memory[addr-t.base:], code[:i.length])
 }

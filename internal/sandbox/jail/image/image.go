@@ -133,6 +133,9 @@ type Image struct {
 	meterTraps map[uint64]bool   // the addresses after them
 	originals  map[uint64]uint64 // the address of the program's instruction, by that of its copy in a meter's stub
 	patterns   []pattern
+	// writers are the places that lead to a stub for writes, among those that the build names.
+	writers     []Span
+	writerAddrs []uint64
 
 	// While it is being loaded:
 	stretches []stretch

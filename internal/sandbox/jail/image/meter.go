@@ -154,11 +154,11 @@ func indexAt(code []instruction, addr uint64) int {
 	return slices.IndexFunc(code, func(i instruction) bool { return i.addr == addr })
 }
 
-// isPinned reports whether pinning has changed any of these bytes, or relies on them.
+// isPinned reports whether pinning, or a stub for writes, has changed any of these bytes, or relies on them.
 func (img *Image) isPinned(s Span) bool {
 	const longestJump = 2*jumpBytes - 2 // with its prefixes
 	n := sort.Search(len(img.sites), func(n int) bool { return img.sites[n].addr+longestJump > s.Addr })
-	return n < len(img.sites) && img.sites[n].addr < s.End()
+	return n < len(img.sites) && img.sites[n].addr < s.End() || slices.ContainsFunc(img.writers, func(w Span) bool { return w.Addr < s.End() && s.Addr < w.End() })
 }
 
 // loopAround returns the instructions of a short loop that holds addr, if it can be copied.

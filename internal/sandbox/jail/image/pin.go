@@ -84,6 +84,7 @@ func (img *Image) pin() error {
 		}
 	}
 	img.stretches = nil
+	img.installWriters()
 	for _, stub := range img.stubs {
 		img.pinStubs = append(img.pinStubs, Segment{Span: Span{stub.addr, uint64(len(stub.code))}})
 	}

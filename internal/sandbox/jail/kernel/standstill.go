@@ -26,11 +26,17 @@ import (
 //
 // A job that has a [Host] may have to leave the call to a standstill. See [Lane.CanRun].
 func (l *Lane) Call(r *jail.Registers) error {
+	hasBuffer, grants := l.hasBuffer(), image.Grants{}
+	if hasBuffer {
+		grants = image.TakeGrants(l.running.mm.memory)
+	}
 	switch l.passCall(r); {
 	case l.private.mm != nil:
 		if l.private.answer(r) {
 			return nil
 		}
+	case hasBuffer && r.Orig_rax == image.WriteCall:
+		return l.answerWrite(r, grants)
 	case r.Orig_rax != launchCall && r.Orig_rax != exchangeCall || l.job.Host == nil:
 		return l.answer(r)
 	case l.world == nil:

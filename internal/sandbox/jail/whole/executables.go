@@ -50,7 +50,7 @@ func (p *Program) executable(tree *home.Tree, path string, mustRead bool) (e exe
 	}
 	edits := []func(*image.Image) error{p.image.Experiment.Apply, p.build.allowGenerated}
 	if files.Sweeps = others.sweeps; p.image.IsPaced {
-		edits = append(edits, Pace{Meters: p.build.Pace.Others[path]}.meter)
+		edits = append(edits, Pace{Meters: p.build.Pace.Others[path], Writers: p.build.Pace.Writers}.meter)
 	}
 	if e.image, err = image.Load(files, p.image.MemoryBytes, edits...); err == nil {
 		e.jail, err = jail.New(e.image)

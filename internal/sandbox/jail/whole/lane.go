@@ -1,6 +1,10 @@
 package whole
 
 import (
+	"cmp"
+	"errors"
+
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
@@ -67,11 +71,17 @@ func (l *lane) advance() {
 	for {
 		p, b := l.running, l.budget
 		stop, err := p.runToStop(l.kernel.Running())
-		switch {
-		case err != nil && l.isAlone:
-			if l.err = p.afterFault(l.kernel.Running(), err); l.err == nil {
+		if err != nil && l.isAlone {
+			if err = p.afterFault(l.kernel.Running(), err); err == nil {
 				continue
 			}
+		}
+		if _, hasFailed := errors.AsType[*jail.Failure](err); err == nil && stop != jail.Alarm || hasFailed && !errors.Is(err, program.ErrUnrepeatable) {
+			err = cmp.Or(l.kernel.Flush(), err)
+		}
+		switch {
+		case err != nil:
+			l.err = err
 		case stop == jail.SystemCall:
 			b.calls, l.hasCalled = b.calls-1, true
 			if l.err = l.kernel.Call(&p.Regs); l.err == nil && l.goesOn() {
@@ -82,7 +92,7 @@ func (l *lane) advance() {
 		case stop == jail.Trap:
 			l.stop, l.err = stop, p.DoubtFlags()
 		default:
-			l.stop, l.err, p.Counted = stop, err, p.Counted || stop == jail.Counted
+			l.stop, p.Counted = stop, p.Counted || stop == jail.Counted
 		}
 		return
 	}

@@ -39,6 +39,8 @@ type Pace struct {
 	// Meters are those of the first executable, and Others those of the rest, by their paths. One with none counts instructions.
 	Meters []image.Meter            `json:"meters,omitempty"`
 	Others map[string][]image.Meter `json:"others,omitempty"`
+	// Writers are the places at which each executable buffers its writes, by its path.
+	Writers map[string][]uint64 `json:"writers,omitempty"`
 	// Speed is the instructions, and so the weight, that the trial got through in a microsecond.
 	Speed uint32 `json:"speed,omitempty"`
 	// ZeroBytes are those of the trial's memory that were in use and zero. They are no part of a state, but it takes time to see that.

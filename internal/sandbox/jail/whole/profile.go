@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -17,7 +18,7 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 	if len(p.build.Pace.Meters) > 0 {
 		return nil, errors.New("the build has its meters already")
 	}
-	t := &Trial{Pace: Pace{Step: p.build.Pace.Step}}
+	t := &Trial{Pace: Pace{Step: p.build.Pace.Step, Writers: map[string][]uint64{}}}
 	s, err := p.survey(start, patience, t)
 	if err != nil {
 		return nil, err
@@ -25,6 +26,9 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 	profiles, windows := s.profiles, s.windows
 	b := *p.build
 	for path, seen := range profiles {
+		if writers := seen.writers(); len(writers) > 0 {
+			t.Pace.Writers[path] = writers
+		}
 		// What a tool has done briefly says little of what it will do after the trial's end, and a step that no meter ends is taken again.
 		// Under a deadline it says as little of other members, and a run that ends within one step would not count against that.
 		const fewInstructions = 1 << 27
@@ -137,5 +141,5 @@ func (p Pace) meter(img *image.Image) error {
 	if err := p.check(); err != nil || img.Experiment != "" {
 		return err
 	}
-	return img.AddMeters(p.Meters)
+	return cmp.Or(img.AddMeters(p.Meters), img.BufferWrites(p.Writers[img.Path]))
 }

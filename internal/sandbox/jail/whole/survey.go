@@ -37,6 +37,8 @@ type profile struct {
 	blocks map[uint64][]byte
 	// These are indices: of the first window of the present sample, and of the first since the last skip.
 	sample, steady int
+	// writes counts the small ones, by the address after their call.
+	writes map[uint64]int
 }
 
 // A survey has the profiles of a job, by path, and the windows of the whole job, without their runs.
@@ -123,16 +125,12 @@ func (t *Trial) noteMemory(zeroBytes float64) {
 func (s *survey) watch(allowed int64) (taken int64, took time.Duration, err error) {
 	isOpen := map[string]bool{} // whether an executable has a window for this one
 	err = s.run(budget{
-		work: allowed, calls: callsInTrialsPart,
+		work: allowed, calls: callsInTrialsPart, afterCall: s.countWrite,
 		prepare: func(p *share) { p.translator, p.counts, p.began = p.Translate(true), true, p.OwnTime() },
 		finish: func(p *share) error {
-			path := p.image.Path
-			if s.profiles[path] == nil {
-				s.profiles[path] = &profile{image: p.image, blocks: map[uint64][]byte{}}
-			}
-			seen := s.profiles[path]
-			if !isOpen[path] {
-				seen.windows, isOpen[path] = append(seen.windows, window{}), true
+			seen := s.profileOf(p.image)
+			if !isOpen[p.image.Path] {
+				seen.windows, isOpen[p.image.Path] = append(seen.windows, window{}), true
 			}
 			s.tally(p, seen)
 			p.lane.ran += uint64(max(p.spent, 1))
@@ -147,6 +145,32 @@ func (s *survey) watch(allowed int64) (taken int64, took time.Duration, err erro
 		err = s.settleUnlessEndless(uint64(len(s.windows)))
 	}
 	return taken, took, err
+}
+
+func (s *survey) profileOf(img *image.Image) *profile {
+	if s.profiles[img.Path] == nil {
+		s.profiles[img.Path] = &profile{image: img, blocks: map[uint64][]byte{}, writes: map[uint64]int{}}
+	}
+	return s.profiles[img.Path]
+}
+
+// countWrite follows each call.
+func (s *survey) countWrite() {
+	if p := s.lane.running; !s.kernel.HasRanks() && p.Regs.Orig_rax == image.WriteCall && p.Regs.Rdx <= image.MaxBufferedBytes {
+		s.profileOf(p.image).writes[p.Regs.Rip]++
+	}
+}
+
+// writers returns the places at which it is worth buffering writes.
+func (seen *profile) writers() (addrs []uint64) {
+	const manyWrites, callBytes = 100, 2
+	for after, writes := range seen.writes {
+		if addr, ok := seen.image.WriterBefore(after-callBytes, seen.blocks); ok && writes >= manyWrites {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs[:min(len(addrs), image.MaxWriters)]
 }
 
 // tally adds what a process has run to the last window of its executable.
