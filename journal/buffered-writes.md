@@ -19,7 +19,7 @@ The buffer has 8 KiB and is memory of the state, so a forged one is the same eve
 
 It tried 3,300 ends of steps for one inside the stub, and read the routes through `fork`, `exec` and ranks. Those held. It found two things, and both have a test:
 
-- With the direction flag set, the stub's `rep movsb` wrote zeros where Linux writes the text. It now copies byte by byte.
+- With the direction flag set, the stub's `rep movsb` wrote zeros where Linux writes the text. It now copies byte by byte. Twelve jumps into that loop with wild registers gave equal states.
 - A string instruction that crashes while it stores into the buffer could leave other files on another processor. The check no longer vouches for such a crash.
 
 ## What stands in the way

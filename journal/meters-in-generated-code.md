@@ -31,8 +31,8 @@ The fit put the meter of the column physics in `pow`, which took a third of the 
 Dominators would have called that meter sound, since Julia calls through registers. The study's cure, to meter only the hottest blocks, costs 12 instructions in each cell.
 
 Of all that runs at a steady rate in a trial's last quarter, what runs least often is mostly the loop of the time steps. It now gets a meter, and half of the weight.
-A job that loses either half has steps twice as long, and its patience is six times. Windows that get under a third of their weight get more meters too: Veros had one for all its phases, and went back in its fifth step.
-A trial of under 2^28 instructions is fitted as before, so no pinned root moved.
+A job that loses either half has steps twice as long, and its patience is six times. After a long start-up, windows that get under a third of their weight get more meters too: Veros had one for all its phases, and went back in its fifth step.
+A trial of under 2^28 instructions is fitted as before, and no pinned root moved.
 
 ## A trial that warms up
 

@@ -49,6 +49,7 @@ func (*Allowance) CatchUp(*Allowance)                         {}
 func Yield()                                                  {}
 func (*Process) Empty()                                       {}
 func (*Process) Renew()                                       {}
+func (*Process) DoubtFlags() error                            { return nil }
 func (*Process) DropCopies()                                  {}
 func (*Process) CopiedBytes() uint64                          { return 0 }
 func (*Process) OwnTime() time.Duration                       { return 0 }

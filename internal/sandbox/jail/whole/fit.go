@@ -81,7 +81,10 @@ func fit(seen *profile) []image.Meter {
 	}
 	weights := c.weights()
 	if instructionsIn(windows) >= shortTrial {
-		weights = c.fillGaps(all, c.addOutermost(all, weights))
+		weights = c.addOutermost(all, weights)
+	}
+	if seen.steady > 0 { // it has had a long start-up, whose phases may have little code in common
+		weights = c.fillGaps(all, weights)
 	}
 	for i, weight := range weights {
 		c.meters[i].Weight = uint32(min(max(math.Round(weight), 1), image.MaxWeight))

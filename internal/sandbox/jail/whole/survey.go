@@ -47,7 +47,7 @@ type survey struct {
 	profiles map[string]*profile
 	windows  []window
 	entries  int
-	// calm is about how long it has been in code that it knew, and startUp how long full speed takes to get past its last skip.
+	// calm is about how long it has been in code that it knew, and startUp is more than full speed takes to get past its last skip.
 	calm, startUp time.Duration
 }
 
@@ -90,7 +90,7 @@ func (p *Program) survey(start func(program.Program) (program.Instance, error), 
 			sampled = 0
 		} else if sampled += spent; sampled >= sampleTime && err == nil {
 			spent, err = s.skip(inSample)
-			took, s.startUp, inSample, sampled = took+spent, cmp.Or(s.startUp, patience/calmParts)+spent, 0, 0
+			took, s.startUp, inSample, sampled = took+spent, took+spent, 0, 0
 		}
 		if s.entries >= mostEntries && s.calm < patience/calmParts {
 			s.compact()
