@@ -71,6 +71,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Offer the next job, and grant it later](offers.md) | A simulated batch with large inputs has a ratio of 1.12, against 1.31. |
 | [Keep the parties that are beyond doubt for first runs](starters-beyond-doubt.md) | With most parties in doubt, 94 jobs of 300 need a third run, against 140. |
 | [Finish a lost run, and do not repeat it](finishing.md) | A lost run costs the trusted workers half as much. |
+| [Cuts and trusted spans were sized, and not built](spans.md) | They would take 0.05 off two hard nights that miss their targets by 0.25 and 0.35 (simulated). |
 | [Tell a long job from a slow machine by the pace of its steps](long-or-slow.md) | A batch with one machine that crawled took 2.8 runs, against 6. |
 | [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. Stalling volunteers hold a job of 10 s for 4 minutes at worst. |
 | [Each owner has a budget](budgets.md) | It limits a party to about 1% of its size in trusted work. |

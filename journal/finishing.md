@@ -87,6 +87,16 @@ and a new leader. An opener that refuses falls silent, and is charged as for any
 - **A finish's estimated length fed on itself,** and a job that was longer than its trial went to a replay without waiting for its opening.
 - **Long checks ahead of short runs** gained nothing in a fortieth of the large night: the 160th job from the end was done after 30,144 s, against 30,282 s. The commit is "Try long checks ahead of shorter runs".
 
+## A finish or a replay
+
+The leader chose a finish by the share that the prefix spared, whatever the opener's link. At 0.5 Mbit/s, a state of 100 MB takes 27 minutes, to spare a trusted machine seven.
+
+Since ac8176e7 it adds the way from the opener's last checkpoint to the upload at that link's measured speed. It replays the job if that is longer than the prefix spares, beyond the time that the job would wait anyway:
+for a trusted slot, or for the rest of its batch. A state's size is the peak of its program's trial. A link that has sent nothing is taken to be quick, since only an upload can measure it.
+
+That simulated job ends after 28 minutes, against 51. The hard nights do not move: 1.74, 1.45 and 1.82 for `few_runs`, `changing_fleet` and `many_lost`, against 1.74, 1.45 and 1.79 (100 seeds, with an error of 0.02).
+[A finish beside the check](spans.md) was sized, and not built.
+
 ## A leaving machine is not its own heir
 
 A machine that gets SIGTERM gives its run back, and says that it is leaving. The first goes through the log and the second with a heartbeat, so the leader could learn of the lost run first.

@@ -25,6 +25,18 @@ Each is the mean of 40 simulated seeds. [The gains by themselves](runs/hard-nigh
 | **And an ordinary job at any time** | 1.75 | 1.46 | 1.85 | 1.73 |
 | The same, but given up for a later mishap | 1.77 | 1.46 | 1.83 | 1.73 |
 
+## It does not wait for a job to be late
+
+A spare machine at first took a job only if that would end after its batch should. So it stood idle for half of `changing_fleet` and `late_turn`, beside a busy fleet.
+Since 7ef1fee6 it takes whichever job would end last, still within its 16 runs. These are means of the seeds 101 to 200.
+
+| | `few_runs` | `changing_fleet` | `many_lost` | `thin_uplinks` | `late_turn` |
+| --- | --- | --- | --- | --- | --- |
+| only a job that would be late | 1.77 | 1.47 | 1.82 | 1.66 | 1.57 |
+| **any job** | 1.74 | 1.45 | 1.79 | 1.62 | 1.53 |
+| and a check that its drawn party has not started | 1.75 | 1.45 | 1.78 | 1.63 | 1.52 |
+| the trusted share of the work, in the first two rows | 8.5%, 9.1% | 4.6%, 7.9% | 20.5%, 21.5% | 6.0%, 8.5% | 3.9%, 7.6% |
+
 ## The price, and who pays it
 
 The trusted share of the hard nights' work rises by 1 to 6 points. Their limit counts that machine's time, and it was idle. That is not so everywhere:
