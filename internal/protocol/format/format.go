@@ -33,7 +33,7 @@ type Numbers struct {
 
 // Current has this program's numbers. Raise one with the first change since the last
 // release to what it covers. The test of this package notices most such changes.
-var Current = Numbers{Tree: 1, Commitment: 12, Jail: 12, Evidence: 4, Receipt: 3, Data: 7}
+var Current = Numbers{Tree: 1, Commitment: 12, Jail: 12, Evidence: 4, Receipt: 3, Data: 8}
 
 // Releases lists the releases, oldest first. A line never changes.
 var Releases = []Numbers{

@@ -19,7 +19,7 @@ var conversions = []struct {
 	isFor   func(from format.Numbers) bool
 	convert func(*upgrade)
 }{
-	{func(from format.Numbers) bool { return from.Data < 7 }, mergeFlags}, // first, since the others ask the game about a job
+	{func(from format.Numbers) bool { return from.Data < 8 }, mergeFlags}, // first, since the others ask the game about a job
 	{func(from format.Numbers) bool { return from.Commitment < 7 }, fillInWhatTheFirstReleaseLacked},
 	{func(from format.Numbers) bool { return from.Commitment < format.OwnJailSince }, recordRules},
 	{func(from format.Numbers) bool { return format.Evidence.In(from) != format.Evidence.Version }, recordEvidenceFormat},
