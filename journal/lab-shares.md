@@ -18,6 +18,9 @@ A priority has two parts. The whole of it orders a lab's own batches, and its *r
 
 With thousands of batches, [the front](many-batches.md) takes each lab's first batch, then each lab's second, and so on. Staging does the same. That costs one more sort at each line-up, and nothing that grows with the batches in a plan.
 
+`BenchmarkScheduler` has 10,000 batches of six runs of 0.3 s on 1,000 machines. In two runs by turns the scheduler took 0.40 and 0.41 of a core before this and [overtaking](overtaking.md), and 0.41 and 0.43 after.
+With the batches in 50 labs it took 0.43 and 0.47. The fleet made 3,074 runs a second in all of them.
+
 ## What went wrong
 
 `TestLabsShareTheFleetByTheirWeightsAlone` has eight slots for two minutes. Each row is the first lab's share, with the mends before it.

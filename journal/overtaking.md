@@ -59,6 +59,7 @@ With no mishap a small batch takes 7 to 8 s, which is 2.7. In most nights one of
 | A batch with no declared length was timed only once a worker had a place for it, so it never overtook. | It is timed at once if there are long runs. |
 | With two runs standing aside, the worker let the wrong one go on, and the leader excused the other. | Each plan works out afresh which runs stand, from the names alone. |
 | A party's draws lapsed while its runs were overtaken, or once those could be overtaken no more. | Their deadlines move too, and they do not lapse while the party has no way. |
+| On real processes, a small batch of a new program waited for its admission test, on a worker whose memory was full. | A test waits 1 s for a slot and 5 s for memory. Then it runs beside the others, or a run is saved. |
 | Each new leader let a run lose its own length again. It also believed only 2 s of the loss, since it had yet to time the batch. | The worker's figure counts toward the bound, and is weighed once the batch is timed. |
 
 ## An independent attempt to break it
@@ -71,6 +72,5 @@ It had a worker stall the run that overtakes, never start it, claim lost time th
 ## What stands in the way
 
 - A lost machine costs a small batch its timeout of 10 s and more, which is 9 times its limit.
-- A worker whose memory is full sits no admission test, so a small batch of a new program still waits there.
 - A new leader holds draws before it has timed the long runs, and a few of those lapse. That was so before.
 - A wide job overtakes only a run that is as wide.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/pprof"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ func BenchmarkScheduler(b *testing.B) {
 		{"10000x4", 10_000, 4, 1000, 1, 100_000, 2 * time.Minute, 200 * time.Millisecond, 30 * time.Second, 150 * time.Second},
 		{"short-runs", 1000, 1, 20, 1, 60_000, 300 * time.Millisecond, 50 * time.Millisecond, 5 * time.Second, 15 * time.Second},
 		{"short-runs-in-10000-batches", 1000, 1, 20, 10_000, 6, 300 * time.Millisecond, 50 * time.Millisecond, 5 * time.Second, 15 * time.Second},
+		{"short-runs-in-10000-batches-of-labs", 1000, 1, 20, 10_000, 6, 300 * time.Millisecond, 50 * time.Millisecond, 5 * time.Second, 15 * time.Second},
 		{"one-batch", 1000, 1, 20, 1, 60_000, 5 * time.Second, 50 * time.Millisecond, 20 * time.Second, 60 * time.Second},
 		{"10000-batches", 1000, 1, 20, 10_000, 6, 5 * time.Second, 50 * time.Millisecond, 20 * time.Second, 60 * time.Second},
 		{"100-batches-on-30000", 30_000, 1, 1000, 100, 1200, 10 * time.Second, 100 * time.Millisecond, 10 * time.Second, 20 * time.Second},
@@ -37,6 +39,9 @@ func BenchmarkScheduler(b *testing.B) {
 			runtime.LockOSThread()
 			for b.Loop() {
 				f := newFleet(c.machines, c.slots, c.owners, c.run, c.tick)
+				if strings.HasSuffix(c.name, "-of-labs") {
+					f.labs = 50
+				}
 				f.submit(c.batches, c.jobs)
 				var spent, longest time.Duration
 				f.measure = func(what string, work func()) {

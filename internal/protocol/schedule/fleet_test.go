@@ -25,6 +25,7 @@ type fleet struct {
 	capacity  *pb.Capacity
 	run, tick time.Duration // runs take this long, to within a tenth
 	// measure runs the scheduler's work.
+	labs    int // among which the batches are dealt
 	measure func(what string, work func())
 
 	random  *rand.Rand
@@ -84,8 +85,12 @@ func (f *fleet) log(commands ...*ledgerpb.Command) {
 }
 
 func (f *fleet) submit(batches, jobsEach int) {
-	for range batches {
-		f.log(ledgertest.Command(blind(manyJobs(fmt.Sprint("batch", f.entries), jobsEach))))
+	for i := range batches {
+		name := fmt.Sprint("batch", f.entries)
+		if f.labs > 0 {
+			name = fmt.Sprintf("lab%d:%s", i%f.labs, name)
+		}
+		f.log(ledgertest.Command(blind(manyJobs(name, jobsEach))))
 	}
 }
 

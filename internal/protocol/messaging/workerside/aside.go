@@ -98,6 +98,20 @@ func (a *Planner) planOvertaking(now time.Time) (othersWait bool) {
 	return othersWait
 }
 
+// makeWayForTest has one run saved at a time.
+func (a *Planner) makeWayForTest() {
+	if a.anyWork(func(w *work) bool { return w.givesWay || w.mustGiveWay || w.stopped && w.kind == running }) {
+		return
+	}
+	for _, t := range slices.Backward(a.wanted) {
+		w := a.work(t.run)
+		if w != nil && w.kind == running && t.overtakes == 0 && a.hasDiskToSave(w) {
+			w.mustGiveWay = true
+			return
+		}
+	}
+}
+
 // standing returns the attempt of a run that stands aside, or nil.
 func (a *Planner) standing(w *work) *attempt {
 	if !w.stands {

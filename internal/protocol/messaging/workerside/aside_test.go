@@ -301,3 +301,22 @@ func TestAnAdmissionTestDoesNotWaitForALongRun(t *testing.T) {
 	s.pass(o, 3*time.Second)
 	s.expect("probe")
 }
+
+func TestARunIsSavedForAnAdmissionTestButNotForOneAfterAnother(t *testing.T) {
+	s, o := full(t, 8*gib, 0)
+	s.expect("run 2")
+	s.pass(o, time.Minute)
+	o.Probes = []*pb.Probe{{Id: 1, Spec: large(0).Spec}}
+	s.orders(o)
+	s.givesWay("run 2", false)
+	s.pass(o, 10*time.Second)
+	s.givesWay("run 2", true)
+	s.WentAside(s.ids["run 2"], time.Minute, 7, true)
+	s.expect("probe")
+	s.pass(o, 10*time.Second)
+	s.Probed(s.ids["probe"], []byte("root"))
+	s.expect("run 2")
+	o.Probes = []*pb.Probe{{Id: 2, Spec: large(0).Spec}}
+	s.pass(o, 10*time.Second)
+	s.givesWay("run 2", false)
+}

@@ -20,13 +20,17 @@ const (
 	// A disk that has hung must stop the runs.
 	maxSyncsPerSlot = 4
 
-	longestWaitOfProbe = time.Second
+	// An admission test waits this long for runs to end by themselves.
+	waitForSlot, waitForMemory = time.Second, 5 * time.Second
+	// Any lab can bring new programs, so runs are saved for a test only this often.
+	gapBetweenWays = 5 * time.Minute
 )
 
 // A probe is an admission test. It takes a slot, ahead of any attempt.
 type probe struct {
 	order  *pb.Probe
 	since  time.Time // it could have started
+	hasWay bool      // runs are saved for it
 	run    ID
 	result *pb.ProbeResult
 	news   news
@@ -126,8 +130,12 @@ func (a *Planner) planRuns(now time.Time) {
 	} else if a.rest.on {
 		a.giveBack(a.rest.reason)
 	}
-	a.planProbes(now)
-	if a.planOvertaking(now) {
+	testLacksMemory := a.planProbes(now)
+	othersWait := a.planOvertaking(now)
+	if testLacksMemory {
+		a.makeWayForTest()
+	}
+	if othersWait {
 		return
 	}
 	// An interrupted run gets its slot back before any other starts.
@@ -148,7 +156,8 @@ func (a *Planner) planRuns(now time.Time) {
 }
 
 // planProbes starts admission tests. One that finds no slot soon runs beside the others, or a small batch of a new program would wait for them.
-func (a *Planner) planProbes(now time.Time) {
+// It reports whether one has waited so long for memory.
+func (a *Planner) planProbes(now time.Time) (lacksMemory bool) {
 	for _, p := range a.probes {
 		if a.pause.kind != NotPaused || a.leaving.draining() || p.run != None || p.result != nil {
 			continue
@@ -156,12 +165,18 @@ func (a *Planner) planProbes(now time.Time) {
 		if p.since.IsZero() {
 			p.since = now
 		}
-		free := a.freeSlots()
-		if (free > 0 || free == 0 && a.due(now, p.since.Add(longestWaitOfProbe))) && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
+		switch free := a.freeSlots(); {
+		case free < 0 || free == 0 && !a.due(now, p.since.Add(waitForSlot)):
+		case a.hasMemory(resources.ToRun(p.order.Spec, a.limits())):
 			p.run = a.beginRun(p.order.Spec, 1, 0)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
+		case p.hasWay:
+			lacksMemory = true
+		case a.due(now, p.since.Add(waitForMemory)) && a.due(now, a.wayForTestAt.Add(gapBetweenWays)):
+			p.hasWay, a.wayForTestAt, lacksMemory = true, now, true
 		}
 	}
+	return lacksMemory
 }
 
 // isReady reports whether an attempt lacks only a slot and room. A slot does not wait for an input while other work is ready.

@@ -48,11 +48,12 @@ type Planner struct {
 	traffic   traffic
 	stopwatch stopwatch
 
-	lastID      ID
-	busy        []work
-	freeing     []ID      // traces to free once no reply reads them
-	crowded     bool      // a run or an answer waits for memory
-	overtakenAt time.Time // when it was last worked out which runs stand aside
+	lastID       ID
+	busy         []work
+	freeing      []ID      // traces to free once no reply reads them
+	crowded      bool      // a run or an answer waits for memory
+	overtakenAt  time.Time // when it was last worked out which runs stand aside
+	wayForTestAt time.Time // when runs were last to be saved for an admission test
 	// keptForAnswers is the [resources.AnswerBytes] of all attempts.
 	keptForAnswers uint64
 
@@ -157,7 +158,7 @@ type work struct {
 	lease
 	// stopped says that it has been cut short, and givesWay that it is being saved, to be set aside.
 	stopped, givesWay bool
-	// Whether a run stands aside, whether it did before this plan, and whether the one that overtakes it needs its memory too.
+	// Whether a run stands aside, whether it did before this plan, and whether its memory is needed for a run that overtakes it, or for a test.
 	stands, stood, mustGiveWay bool
 }
 

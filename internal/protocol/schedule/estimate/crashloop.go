@@ -10,17 +10,16 @@ import (
 
 // newcomer is how far a machine has shown that it lasts.
 type newcomer struct {
-	joinedAt time.Duration // when this leader first heard from it, or zero
-	tried    bool          // it has been granted a run
-	handsOn  bool          // it has gone on to sign sections that an heir would keep
-	// WaitsUntil is zero unless it joined during a crash loop.
-	WaitsUntil time.Duration
+	joinedAt   time.Duration // when this leader first heard from it, or zero
+	tried      bool          // it has been granted a run
+	handsOn    bool          // it has gone on to sign sections that an heir would keep
+	waitsUntil time.Duration // if it joined during a crash loop
 }
 
 func (w *Worker) hasLasted() bool { return w.finished || w.HasVouched || w.handsOn }
 
 // IsOnProbation reports whether a machine joined during a crash loop, and has yet to show that it is no part of that.
-func (w *Worker) IsOnProbation() bool { return w.WaitsUntil > 0 && !w.hasLasted() }
+func (w *Worker) IsOnProbation() bool { return w.cameInLoop && !w.hasLasted() }
 
 // A crashLoop is what has become of an owner's latest new machines.
 type crashLoop struct {
@@ -38,7 +37,7 @@ func (s *State) noteJoining(w *Worker) {
 	}
 	s.weighCrashLoop(o)
 	if o.lastJoinAt = s.Now; len(o.Dead) > 0 && !w.tried {
-		w.WaitsUntil = s.Now + o.wait
+		w.cameInLoop, w.waitsUntil = true, s.Now+o.wait
 	}
 }
 

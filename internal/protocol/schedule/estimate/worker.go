@@ -24,11 +24,11 @@ type Worker struct {
 	measured              bool // enough of them to know its slowness
 	Evasive               bool // at its last check. See [patience.Supervisor.evades].
 	HasWide               bool
+	cameInLoop            bool   // see crashloop.go
 	hasOvertaker          bool   // that has started, and is not late
 	Node                  uint32 // that it is connected to; 0 until this leader hears of it
 	HeardAt               time.Duration
 	Slots                 int
-	newcomer
 	traffic
 
 	view.Worker
@@ -77,6 +77,7 @@ type Worker struct {
 	RestsUntil  time.Duration // see [placement.Scheduler.rests]
 	Reservation *Reservation  // or nil
 	Legacies    Legacies
+	newcomer
 	Offers      []*Job // see placement/offers.go
 	OvertakenIn int    // which plan last had one of its runs overtaken
 }
@@ -179,7 +180,7 @@ func (s *State) Count(w *Worker, job *Job, load float64, left time.Duration, urg
 
 // Working reports whether a worker is online, and neither draining nor kept from work.
 func (s *State) Working(w *Worker) bool {
-	return w.Present && !w.draining && w.MayWork && s.Now >= w.WaitsUntil
+	return w.Present && !w.draining && w.MayWork && (!w.cameInLoop || s.Now >= w.waitsUntil)
 }
 
 // Wants reports whether a worker has a place for another attempt. A young batch
