@@ -31,6 +31,7 @@ STEP_FUNCTION = {"Jail": 0.03, "StartUp": 0.02}
 EXECUTABLE = {"Executable": True, "Jail": 0.03, "StartUp": 0.1, "TrialSeconds": 0.5, "StepSeconds": 0.11}
 # The same for a hard night, and the part of a core that a worker uses even when it is idle. See journal/hard-nights.md.
 HARD_START_UP_S, HARD_STEP_S, IDLE_WORKER = 0.05, 0.0006, 0.005
+HARD_CHECKING_TAKES = 1  # Its model waits for each cell, so the checking translation does not slow it. See journal/retake.md.
 PAYLOAD = 0.95  # of the bytes on an uplink. The rest are headers.
 NODE_PACE = 2  # among slow machines, a node has the processor time of so many
 PLAYERS = {"lie": "lie", "flip": "flip", "reorder": "drift"}
@@ -67,7 +68,7 @@ def describe(load: Row, machines: list[Machine], runs_s: list[list[float]], stre
         return Play(night, [])
     trial_s = statistics.mean(runs_s[0]) * share
     night |= {"TrialSeconds": trial_s, "StepSeconds": trial_s / STEPS_IN_A_RUN, "StartUp": HARD_START_UP_S,
-              "Jail": EXECUTABLE["Jail"] + HARD_STEP_S * STEPS_IN_A_RUN / trial_s}
+              "CheckingTakes": HARD_CHECKING_TAKES, "Jail": EXECUTABLE["Jail"] + HARD_STEP_S * STEPS_IN_A_RUN / trial_s}
     return Play(night, limits(load, machines, runs_s, stretch))
 
 

@@ -29,8 +29,10 @@ const (
 	workPerByte    = time.Duration(meanSpeed * float64(20*time.Nanosecond))
 	// The referee may take a disputed step twice, and hashes the state each time.
 	stepsPerRuling = 4
-	// A step in the checking translation takes as long as this many. The leader allows for twice that.
-	checkingTakes = 4
+	// A step in the checking translation takes as long as this many, unless the night's model has been measured. The leader allows for twice that.
+	usualCheckingTakes = 4
+	// As in package sandbox.
+	searchTime = 3 * time.Second
 )
 
 // A bill is what an answer costs. Work is in time at speed 1.
@@ -80,11 +82,14 @@ func executableBill(spec *pb.Spec, ask *pb.Ask, run time.Duration, speed float64
 	return b
 }
 
-// leadUpWork is for a worker that cannot repeat its own step, as after a flipped bit. Before it owns up to that, it takes the
-// stretch as far as that step in the checking translation.
-func leadUpWork(spec *pb.Spec, ruling *pb.Ruling, run time.Duration) time.Duration {
+// retakeBill is for a worker that cannot repeat its own step s, as after a flipped bit. It comes to that step, and takes the stretch so far
+// again in the checking translation. Then it searches for hidden state by two runs from the start, until its time for that is up.
+func retakeBill(spec *pb.Spec, s uint64, run time.Duration, speed, checkingTakes float64, of sizes) bill {
 	layout, _ := trace.LayoutOf(spec)
-	return checkingTakes * run / time.Duration(ledgertest.Length(spec)) * time.Duration(ruling.Step+1-max(layout.Stretch(ruling.Step).First, 1))
+	start, step := max(layout.Stretch(s).First, 1)-1, run/time.Duration(ledgertest.Length(spec))
+	checking := time.Duration(checkingTakes * float64(step) * float64(s-start))
+	searching := min(2*step*time.Duration(s), time.Duration(float64(searchTime)*speed/2)) // beside a run, on half a core
+	return bill{worker: timeToRebuild(spec, trace.Span{First: start, Last: s}, run, speed, of.stateBytes) + checking + searching}
 }
 
 // deliveryBill is executableBill for the delivery of a job that does run to its exit. The ledger has then drawn the sample

@@ -26,6 +26,7 @@ type miniature struct {
 	Jail, StartUp             float64
 	Executable                bool
 	TrialSeconds, StepSeconds float64 // of an executable
+	CheckingTakes             float64
 	Batches                   []miniatureBatch
 	Machines                  []miniatureMachine
 }
@@ -106,6 +107,7 @@ func (m miniature) batch(name string, b miniatureBatch) Batch {
 // play returns the night's report, and the seconds that each batch took.
 func (m miniature) play(t *testing.T) (r Report, took []float64) {
 	n := New(m.Seed)
+	n.checkingTakes = m.CheckingTakes
 	n.weather.loss, n.weather.latency = m.Loss, time.Millisecond
 	n.Connect(m.Network)
 	nodes := n.Add(Machine{Owner: game.Referee, Slots: realNodes, Speed: m.NodeSpeed * meanSpeed})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -37,11 +38,10 @@ func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, accused *
 		if program.KindOf(task.Spec) == program.Executable && ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
 			return finding, deliveryBill(task, ask.Question, n.RunTime(task.Spec), speed, size), err
 		}
-		cost := executableBill(task.Spec, ask, n.RunTime(task.Spec), speed, size)
 		if finding.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE {
-			cost = bill{worker: cost.worker + leadUpWork(task.Spec, finding.Ruling, n.RunTime(task.Spec))}
+			return finding, retakeBill(task.Spec, finding.Ruling.Step, n.RunTime(task.Spec), speed, cmp.Or(n.checkingTakes, usualCheckingTakes), size), err
 		}
-		return finding, cost, err
+		return finding, executableBill(task.Spec, ask, n.RunTime(task.Spec), speed, size), err
 	}
 	parts := time.Duration(labStretches)
 	if ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_SECTION {

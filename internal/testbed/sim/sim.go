@@ -72,12 +72,14 @@ type Night struct {
 	tests       []nodeside.Test
 	runTimes    map[string]time.Duration // at speed 1, by the digest of a job's input
 	executables map[string]bool          // by the same
-	growths     map[string]growth        // by the same
-	sizesOf     map[string]sizes         // by the same
-	legacies    map[string][]legacy      // by owner, and then the same
-	network     network
-	batches     []*submitted
-	unattended  bool // there is no operator
+	// checkingTakes replaces usualCheckingTakes, unless it is zero.
+	checkingTakes float64
+	growths       map[string]growth   // by the same
+	sizesOf       map[string]sizes    // by the same
+	legacies      map[string][]legacy // by owner, and then the same
+	network       network
+	batches       []*submitted
+	unattended    bool // there is no operator
 
 	auditor *ledgertest.Auditor
 	story   io.Writer
