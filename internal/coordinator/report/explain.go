@@ -216,6 +216,9 @@ func explainWorker(w *pb.WorkerReport) (line Line, worthALine bool) {
 	switch faults := uint32(len(w.Faults)); {
 	case faults > 0:
 		line = Line{Text: fmt.Sprintf("%s was convicted of %s.", who, count(faults, "fault", "faults")), Command: fmt.Sprint("twinstep evidence ", w.Faults[0]), Grave: true}
+		if w.Retakes > 0 {
+			line.Text += fmt.Sprintf(" It could not repeat its own step in %s, as after a flipped bit.", count(w.Retakes, "run", "runs"))
+		}
 	case w.Refuted > 0:
 		line = Line{Grave: true, Text: fmt.Sprintf("%s had %s refuted by the referee, with no signed evidence for a conviction.", who, count(w.Refuted, "run", "runs"))}
 		if w.Standing != "" && w.Standing != unconfirmed {

@@ -274,6 +274,9 @@ func (g gatherer) noteWrongRuns(job *ledgerpb.Job) {
 			g.worker(a.Worker).Drifts++
 		case a.Verdict != 0:
 			g.worker(a.Worker).Faults = append(g.worker(a.Worker).Faults, a.Verdict)
+			if a.VerdictKind == pb.VerdictKind_VERDICT_KIND_RETAKE {
+				g.worker(a.Worker).Retakes++
+			}
 		case a.Refuted != nil && !slices.Contains(culprits, culprit):
 			culprits = append(culprits, culprit)
 			g.worker(culprit.Worker).Refuted++

@@ -308,6 +308,8 @@ type WorkerReport struct {
 	Standing string `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	// The ids of its fault verdicts in this batch.
 	Faults []uint64 `protobuf:"varint,4,rep,packed,name=faults,proto3" json:"faults,omitempty"`
+	// How many of those are retakes.
+	Retakes uint32 `protobuf:"varint,750,opt,name=retakes,proto3" json:"retakes,omitempty"`
 	// Its runs that the referee refuted with no verdict, and those that drifted.
 	Refuted uint32 `protobuf:"varint,5,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	Drifts  uint32 `protobuf:"varint,6,opt,name=drifts,proto3" json:"drifts,omitempty"`
@@ -374,6 +376,13 @@ func (x *WorkerReport) GetFaults() []uint64 {
 		return x.Faults
 	}
 	return nil
+}
+
+func (x *WorkerReport) GetRetakes() uint32 {
+	if x != nil {
+		return x.Retakes
+	}
+	return 0
 }
 
 func (x *WorkerReport) GetRefuted() uint32 {
@@ -652,12 +661,13 @@ const file_twinstep_v1_report_proto_rawDesc = "" +
 	"taken_over\x18\xf5\x03 \x01(\rR\ttakenOver\x12)\n" +
 	"\x0finterchangeable\x18\xf6\x03 \x03(\tR\x0finterchangeable\x12\x18\n" +
 	"\ain_legs\x18\xd8\x04 \x01(\rR\x06inLegs\x12\x13\n" +
-	"\x04legs\x18\xd9\x04 \x01(\rR\x04legs\"\xd4\x01\n" +
+	"\x04legs\x18\xd9\x04 \x01(\rR\x04legs\"\xef\x01\n" +
 	"\fWorkerReport\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\tR\bstanding\x12\x16\n" +
-	"\x06faults\x18\x04 \x03(\x04R\x06faults\x12\x18\n" +
+	"\x06faults\x18\x04 \x03(\x04R\x06faults\x12\x19\n" +
+	"\aretakes\x18\xee\x05 \x01(\rR\aretakes\x12\x18\n" +
 	"\arefuted\x18\x05 \x01(\rR\arefuted\x12\x16\n" +
 	"\x06drifts\x18\x06 \x01(\rR\x06drifts\x12\x18\n" +
 	"\avouched\x18\a \x01(\rR\avouched\x12\x1a\n" +

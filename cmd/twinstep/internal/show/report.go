@@ -63,7 +63,7 @@ func reportJSON(r *pb.BatchReport, s report.Summary) any {
 		}
 		workers = append(workers, map[string]any{
 			"owner": w.Owner, "worker": w.Name, "standing": w.Standing, "faults": faults,
-			"refuted": w.Refuted, "drifts": w.Drifts, "vouched": w.Vouched, "doubtful": w.Doubtful,
+			"retakes": w.Retakes, "refuted": w.Refuted, "drifts": w.Drifts, "vouched": w.Vouched, "doubtful": w.Doubtful,
 		})
 	}
 	b := r.Batch
