@@ -19,7 +19,8 @@ The roofline is one state, over the two links added up.
 The signed answer is as it was, so evidence is too. It still names its pack, and also lists the digests of that pack's byte ranges. Each part is an ordinary question, and is durable before it is logged.
 So the two sides may attend different nodes, and a restart of anything costs at most a part, or the time to rebuild the state.
 
-A blob of *n* MiB has √*n* parts, and at most 64. Each costs a trip through the log, and the last may be sent twice. That is at most a 64th of 4 GiB, or a tenth of 100 MB.
+A blob of *n* times 64 KiB has √*n* parts, and at most 64. Each costs a trip through the log, and the last may be sent twice. That is a 64th of 4 GiB at most, and a seventh of 3 MB.
+We began with √*n* parts for *n* MiB, which left 3 MB whole, and so sent it twice.
 
 Once a side's list is whole, that side gets an empty question, and its node joins the parts and judges both answers. We first meant to judge on the arrival of the last part. But two last parts can arrive at two nodes at once,
 and then neither knows that it is the last. To put the empty question to both sides would double the referee's work. So the other gets it only if the first takes over two seconds, or its hearing takes the time of 16 steps.

@@ -14,7 +14,7 @@ import (
 func TestAStepIsSignedWithNoUploadAndItsPartsComeEvenAfterARestart(t *testing.T) {
 	t.Parallel()
 	c, cfg := newCluster(t, 1), worker.Config{Dir: t.TempDir()}
-	task, _ := oceanTask(1, 640, 3)
+	task, _ := oceanTask(1, 256, 3)
 	stop, _ := c.start(cfg)
 	root, serial := c.commit(task), uint32(0)
 	answerTo := func(q *pb.Question) (answer *pb.Answer) {

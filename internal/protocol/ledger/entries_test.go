@@ -105,7 +105,7 @@ func playRandomEntries(t *testing.T, seed uint64) {
 		}
 	}()
 	if seed%4 == 3 {
-		y.StateBytes = 9 << 20 // which comes in three parts
+		y.StateBytes = 9 << 16 // which comes in three parts
 	}
 	restarted := Store{}
 	y.Applied = func(e ledger.Entry, _ ledger.Changes) {

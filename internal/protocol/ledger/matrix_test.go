@@ -52,7 +52,7 @@ func (m match) play(t *testing.T) *ledgerpb.Job {
 	broken := func(err error) { t.Fatalf("%+v: %v", m, err) }
 	table, r := NewTable(broken), rand.New(rand.NewPCG(m.order, 0))
 	if m.order%4 == 3 {
-		table.StateBytes = 4 << 20 // which comes in two parts
+		table.StateBytes = 4 << 16 // which comes in two parts
 	}
 	if m.watch != nil {
 		m.watch(t, table)

@@ -517,7 +517,7 @@ func (s *search) finding(p *position, a *ledgerpb.Attempt, r *run) *pb.Finding {
 		return f
 	}
 	answer := &pb.Answer{States: []*pb.Content{{Sha256: f.Summary}}}
-	NameParts(a.Question, answer, 4<<20)
+	NameParts(a.Question, answer, 4<<16)
 	return Defer(&pb.Ask{Question: a.Question}, answer, f)
 }
 

@@ -25,7 +25,7 @@ type supply struct {
 // newSupply lets eve alter her answer, unless alter is nil.
 func newSupply(t *testing.T, alter func(*pb.Answer)) *supply {
 	s := &supply{yard: newYard(t)}
-	s.StateBytes = suppliedParts * suppliedParts << 20
+	s.StateBytes = suppliedParts * suppliedParts << 16
 	job := s.open(nil, Spec(Lasting, 1, 400))
 	s.ada, s.eve = s.give(job, s.join("ada", "a", truthful)), s.give(job, s.join("eve", "e", Player{Kind: Lie, Step: 5}))
 	for s.Do(s.Run(s.ada), s.Run(s.eve)); s.ada.Purpose == game.Disputing; {

@@ -24,9 +24,9 @@ func Deferred(q *pb.Question, a *pb.Answer) *pb.Content {
 }
 
 // PartSizes returns how a blob is cut. Each part costs a trip through the log, and the last to go may be sent twice.
-// So there are about as many as each has MiB.
+// So their number grows with the square root of the size.
 func PartSizes(blobBytes uint64) []uint64 {
-	n := uint64(min(max(math.Sqrt(float64(blobBytes>>20)), 1), maxBlobParts))
+	n := uint64(min(max(math.Sqrt(float64(blobBytes>>16)), 1), maxBlobParts))
 	sizes := slices.Repeat([]uint64{blobBytes / n}, int(n))
 	sizes[n-1] += blobBytes % n
 	return sizes
