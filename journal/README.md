@@ -121,6 +121,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A standstill fetches the sends that MPI holds back](held-sends.md) | A rank that sleeps after `MPI_Isend` no longer keeps its receiver waiting. |
 | [Intercommunicators, and windows that the target serves](one-sided.md) | XIOS 2 and 3 run, with no change to the jail. |
 | [What an exchange costs](cost-of-an-exchange.md) | miniWeather takes 1.30 times native on four ranks, and MITgcm's small gyre 2.5 to 3.4. |
+| [One call for a halo whose receives are posted first](posted-halos.md) | ROMS makes 95,000 exchanges in place of 232,000. |
+| [Shared rings and parallel OpenMP are left out](rings-and-parallel-threads.md) | Rings would bring MITgcm from 2.8 to 1.26 times native, and give a job a fine clock. |
 | [Generated code runs on sealed pages](generated-code.md) | Seals are no part of a state, and one rule keeps every copy true. numba, JAX, PyTorch and Julia run. |
 | [Meters in generated code, and a trial that warms up](meters-in-generated-code.md) | The kernel writes them into the state, so the check needs no new rule. |
 | [Small writes are buffered inside the process](buffered-writes.md) | Only where a trial made many, and only while nothing could tell. |

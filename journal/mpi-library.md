@@ -11,7 +11,7 @@ So the library had two aims: few calls, and no mistakes, since both workers and 
 | choice | why |
 | --- | --- |
 | A send that does not block is held back until the next wait or test | miniWeather's two receives, two sends and two waits are one call. A short message is still copied at once, as the real libraries do, for programs that reuse a buffer too early. A standstill now [fetches such sends](held-sends.md). |
-| A send that blocks is not held back | Not tried. A rank that hands out work and then computes would keep the others waiting. |
+| A send that blocks is not held back | A rank that hands out work and then computes would keep the others waiting. [One that follows a posted receive](posted-halos.md) now is. |
 | Each rank sends straight to all that need its data, with no tree of messages | A collective is one call. One that does not block also needs nobody to push it on, which a rank that waits in the kernel could not do. Above 32 KiB a reduction takes two calls, so that no rank holds every other's array. |
 | A message to oneself stays in the library | One rank makes no call, as before. Requests cost it about 0.07 µs more for each call of MPI (25 million calls, on a busy machine). |
 | Each rank numbers its own communicators | Ranks need not agree on a number, so `MPI_Comm_dup` is one call too. |

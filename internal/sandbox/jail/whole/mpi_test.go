@@ -21,8 +21,8 @@ func captureMPI(t *testing.T, name string, args ...string) (family, *Program) {
 	return f, f.load(t)
 }
 
-func TestOurMPIServesWindowsAndGroupsAlikeUnderAnySchedule(t *testing.T) {
-	for _, name := range []string{"windows", "groups"} {
+func TestOurMPIGivesWhatMPICHDoesUnderAnySchedule(t *testing.T) {
+	for _, name := range []string{"windows", "groups", "halos"} {
 		t.Run(name, func(t *testing.T) {
 			f, p := captureMPI(t, name, "5", "4")
 			got := checkSchedules(t, f, p, 1)

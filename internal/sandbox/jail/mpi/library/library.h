@@ -2,7 +2,7 @@
  * interface of each. It starts no thread or process, and opens no socket.
  *
  * transport.c moves bytes between ranks. A request (requests.c) is a set of such transfers, which messages.c, collectives.c and
- * reductions.c put together. All else is built on those, or needs no other rank.
+ * reductions.c put together. All else is built on those, such as the windows of windows.h, or needs no other rank.
  *
  * Every call does what the standard says, or ends the job with a message. Only calls on files
  * return errors, as they do by default in the real libraries. */
@@ -155,6 +155,7 @@ extern int world_rank, world_size;
 void join_world(void);
 void add_send(struct request *, struct data, int rank, uint64_t label, bool copies_now);
 void add_receive(struct request *, struct data, int rank, int64_t label); /* which may be MPI_ANY_SOURCE and MPI_ANY_TAG */
+bool may_hold_send(const struct communicator *, int rank); /* of those that block */
 bool cancel_receive(struct request *);
 bool probe(struct communicator *, int rank, int tag, bool waits, MPI_Status *);
 bool has_mail(void); /* whether a standstill has brought any since the last exchange */

@@ -18,10 +18,20 @@ static void add_persistent(MPI_Comm comm, struct message m, MPI_Request *handle)
 	r->state = INACTIVE, r->persistent = duplicate(&m, sizeof m);
 }
 
+/* A send that is held back has been copied, and goes with the next system call. */
+static void send_message(MPI_Comm comm, struct message m) {
+	enum { MOST_HELD_BYTES = 64 << 10 };
+	struct communicator *c = communicator(comm);
+	bool is_held = m.way == BUFFERED_SEND && m.rank != MPI_PROC_NULL && may_hold_send(c, check_peer(c, m.rank)) &&
+		(m.data.count == 0 || m.data.count * type_of(m.data.type)->size <= MOST_HELD_BYTES);
+	struct request *r = add_message(begin_request(c), m, is_held);
+	is_held ? let_go(r) : wait_and_free(r, MPI_STATUS_IGNORE);
+}
+
 #define MESSAGE int count, MPI_Datatype type, int rank, int tag, MPI_Comm comm
 #define GIVEN(way) ((struct message){way, {(void *)buffer, count, type}, rank, tag})
 #define SEND(Send, send, way) \
-	CALL(Send, (const void *buffer, MESSAGE), wait_and_free(begin_message(comm, GIVEN(way)), MPI_STATUS_IGNORE)) \
+	CALL(Send, (const void *buffer, MESSAGE), send_message(comm, GIVEN(way))) \
 	CALL(I##send, (const void *buffer, MESSAGE, MPI_Request *request), hand_over(begin_message(comm, GIVEN(way)), request)) \
 	CALL(Send##_init, (const void *buffer, MESSAGE, MPI_Request *request), add_persistent(comm, GIVEN(way), request))
 SEND(Send, send, BUFFERED_SEND)

@@ -185,6 +185,17 @@ void add_receive(struct request *r, struct data data, int rank, int64_t label) {
 	append(&receives, p);
 }
 
+/* A rank that has posted a receive from the same peer is mostly exchanging halos, and about to wait. But it may be handing out work, and about to
+ * compute. Then a standstill soon has to fetch a send, and so many of the next are made at once. See journal/posted-halos.md. */
+enum { SENDS_AFTER_FETCH = 256 };
+static int prompt_sends;
+
+bool may_hold_send(const struct communicator *c, int rank) {
+	if (prompt_sends > 0) return prompt_sends--, false;
+	EACH_LINK(receives) if ((*link)->transfer.peer == c->reach.members[rank] && (*link)->request->comm == c) return true;
+	return false;
+}
+
 bool cancel_receive(struct request *r) {
 	EACH_LINK(receives) {
 		if ((*link)->request != r || (*link)->transfer.mask == UINT64_MAX) continue;
@@ -210,6 +221,7 @@ static bool call_once(enum until until, enum purpose purpose, struct transfer *p
 	set_held(0);
 	memcpy(t, held.transfers, sends.count * sizeof *t);
 	EACH_LINK(sends) {
+		if (t->flags & FINISHED) prompt_sends = SENDS_AFTER_FETCH;
 		bool must_finish = purpose == TO_FLUSH || (purpose == TO_AWAIT && until != STANDSTILL && t->size > EAGER_BYTES && (*link)->request->awaited);
 		t++->flags |= must_finish ? 0 : OFFERED;
 	}
