@@ -341,7 +341,7 @@ func (p *Process) answer(r *jail.Registers, a arguments) (uint64, error) {
 		if err := p.exchange(r); err != nil {
 			return 0, err
 		}
-		return p.lane.waitingFragments(), nil
+		return p.lane.resultOfExchange(r), nil
 	case "hold":
 		if p.lane.world == nil { // a state would lose it
 			return 0, unanswered("hold")

@@ -165,8 +165,16 @@ func (p *Process) exchange(r *jail.Registers) error {
 	return err
 }
 
-// waitingFragments is the result of an exchange that ends at a standstill.
-func (l *Lane) waitingFragments() uint64 { return uint64(len(l.world.Boxes[l.rank].Settled)) }
+// resultOfExchange is for one that ends at a standstill. It counts the fragments that wait for the rank. If the caller has asked, it also
+// says whether any rank has lately done more than poll. Our library then answers no test by itself, since that rank may need the next standstill.
+func (l *Lane) resultOfExchange(r *jail.Registers) uint64 {
+	const asksIfBusy, isBusy, lately = 1 << 48, 1 << 32, fewPolls / 2
+	waiting := uint64(len(l.world.Boxes[l.rank].Settled))
+	if seen := l.job.Repetition; r.Rdx&asksIfBusy != 0 && seen.Looks == 0 && seen.Polls < lately {
+		return waiting | isBusy
+	}
+	return waiting
+}
 
 // isUrgent is for a message that ends an exchange at a standstill, as [mail.Test] would. Its sender waits for an answer, as in MPI_Ssend.
 func isUrgent(t mail.Transfer) bool {

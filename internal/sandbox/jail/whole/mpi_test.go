@@ -36,11 +36,11 @@ func TestOurMPIGivesWhatMPICHDoesUnderAnySchedule(t *testing.T) {
 }
 
 // The jail's schedule never changes, so a rank that is kept out once would be kept out for ever.
-func TestOurMPIKeepsNoRankOutOfAWindow(t *testing.T) {
-	for _, how := range []string{"overtake", "crowd-out", "poll-alone", "flood"} {
+func TestOurMPIKeepsNoRankWaiting(t *testing.T) {
+	for _, how := range []string{"overtake", "crowd-out", "poll-alone", "flood", "write"} {
 		t.Run(how, func(t *testing.T) {
 			f, p := captureMPI(t, "onesided", how)
-			m := startOn(t, p, f.job(), 3, 1)
+			m := startOn(t, p, f.job(), 1, 0)
 			defer m.Close()
 			if err := finish(m); err != nil {
 				t.Fatal(err)

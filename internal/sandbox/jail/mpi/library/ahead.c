@@ -98,10 +98,10 @@ long exchange_transfers(struct transfer given[], int count, enum until until, lo
 	EACH(drop_count) all[i] = drops[i], all[i].flags = until == ALL_FINISHED ? AWAITED : 0;
 	struct transfer *asked = all + drop_count, *guessed = mempcpy(asked, given, count * sizeof *all), *end = mempcpy(guessed, guesses, guess_count * sizeof *all);
 	if (has_guessed) *end++ = (struct transfer){FINISHED, .tag = WAKES_RECEIVER};
-	long waiting = syscall(EXCHANGE_CALL, all, end - all, until | unasked_tests << 32);
+	long result = syscall(EXCHANGE_CALL, all, end - all, until | unasked_tests << 32 | ASKS_IF_BUSY);
 	memcpy(given, asked, count * sizeof *all), memcpy(guesses, guessed, guess_count * sizeof *all);
 	drop_count = 0;
 	for (struct transfer *t = all; t < asked; t++)
 		if (!(t->flags & FINISHED)) drops[drop_count++] = *t;
-	return waiting;
+	return result;
 }

@@ -30,6 +30,10 @@ enum { PROCESSOR, CORE, CACHE, MEMORY_NODE, PACKAGE };
 /* An exchange returns when all the awaited receives have finished, when one has, or at the latest when no rank can move. */
 enum until { ALL_FINISHED, ONE_FINISHED, STANDSTILL };
 
+/* With the first in its until, an exchange adds the second to its result if any rank has lately done more than poll. */
+#define ASKS_IF_BUSY (1L << 48)
+#define IS_BUSY (1L << 32)
+
 /* An exchange also returns, at a standstill, if any of its receives has finished with this bit in its tag. */
 #define WAKES_RECEIVER (1UL << 63)
 

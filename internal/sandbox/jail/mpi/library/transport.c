@@ -157,24 +157,26 @@ static struct transfer wanted(const struct communicator *c, int rank, int64_t la
 }
 
 /* A test takes 20 ns on the job's clock, and a standstill hundreds of times as long on a real one. So after thousands of tests in a row
- * have found nothing new, more and more are answered here. That ends when any message comes.
+ * have found nothing new, more and more are answered here. That ends when any message comes,
+ * and pauses while another rank is busy: each of its system calls would have to wait for all those tests.
  * A short loop that also makes system calls is not counted, so that the kernel can see it repeat itself.
  * The longest round is a prime number of tests, so that a loop over several does not always ask for the same one. */
 enum { SHORT_LOOP_TESTS = 64, PATIENT_TESTS = 4096, TESTS_PER_STRIDE = 16, MOST_UNASKED = 1020 };
-static struct { long in_vain, unasked, waiting; struct transfer peek; } tests;
+static struct { long in_vain, unasked, waiting; bool is_job_busy; struct transfer peek; } tests;
 
 static bool answers_test_itself(const struct transfer *peek) {
 	bool may_find_old_message = peek && tests.waiting && memcmp(peek, &tests.peek, sizeof *peek);
 	if (peek) tests.peek = *peek;
 	if (sends.first || may_find_old_message || news.has_mail || (news.has_called && tests.in_vain < SHORT_LOOP_TESTS)) tests.in_vain = 0;
-	if (tests.unasked >= (tests.in_vain - PATIENT_TESTS) / TESTS_PER_STRIDE) return false;
+	if (tests.is_job_busy || tests.unasked >= (tests.in_vain - PATIENT_TESTS) / TESTS_PER_STRIDE) return false;
 	return check_alone(), ++tests.unasked;
 }
 
-static void note_exchange(enum until until, long waiting) {
+static void note_exchange(enum until until, long result) {
+	long waiting = result & ~IS_BUSY;
 	if (until != STANDSTILL || waiting != tests.waiting) tests.in_vain = 0;
 	else if (tests.in_vain < PATIENT_TESTS + TESTS_PER_STRIDE * MOST_UNASKED) tests.in_vain++;
-	tests.unasked = 0, tests.waiting = waiting;
+	tests.unasked = 0, tests.waiting = waiting, tests.is_job_busy = result & IS_BUSY;
 }
 
 void add_receive(struct request *r, struct data data, int rank, int64_t label) {

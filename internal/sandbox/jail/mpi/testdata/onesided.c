@@ -1,4 +1,4 @@
-/* With three ranks, it does what its argument names: a mistake, or something with a window that must come to an end. */
+/* With three ranks, it does what its argument names: a mistake, or something that must come to an end. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -66,6 +66,17 @@ static int flood(void) {
 	return is_right;
 }
 
+/* A rank writes a file while the others poll. Each of its calls needs a standstill, so they must not go on for long without one. */
+static int write_beside_pollers(void) {
+	enum { WRITES = 6000 };
+	long polls = 0;
+	FILE *file = rank == 0 ? fopen("log", "w") : NULL;
+	for (int i = 0; rank == 0 && i < WRITES; i++) fputc('.', file), fflush(file);
+	if (rank == 0) tell(1), tell(2);
+	for (int found = rank == 0; !found; polls++) MPI_Iprobe(0, 0, W, &found, MPI_STATUS_IGNORE);
+	return polls < 2 * WRITES;
+}
+
 static void keep(void *left, void *right, int *count, MPI_Datatype *type) {}
 
 static void make_mistake(char **argv) {
@@ -98,7 +109,8 @@ static void make_mistake(char **argv) {
 int main(int argc, char **argv) {
 	char name[32];
 	MPI_Init(&argc, &argv), MPI_Comm_rank(W, &rank), MPI_Win_create(memory, sizeof memory, sizeof(int), MPI_INFO_NULL, W, &win);
-	int is_right = IS("overtake") ? overtake() : IS("crowd-out") ? crowd_out() : IS("poll-alone") ? poll_alone() : IS("flood") ? flood() : (make_mistake(argv), 0);
+	int is_right = IS("overtake") ? overtake() : IS("crowd-out") ? crowd_out() : IS("poll-alone") ? poll_alone() :
+		IS("flood") ? flood() : IS("write") ? write_beside_pollers() : (make_mistake(argv), 0);
 	sprintf(name, "rank-%d", rank), fputs(is_right ? "right\n" : "wrong\n", fopen(name, "w"));
 	return MPI_Win_free(&win), MPI_Finalize();
 }
