@@ -32,13 +32,13 @@ func VerdictKinds(word string) []pb.VerdictKind {
 }
 
 // WriteEvidence writes a fault verdict's self-contained evidence, which
-// `twinstep verify` checks with no cluster. In place of a large state it holds the job's inputs, if those are smaller and lead to that state.
+// `twinstep verify` checks with no cluster.
 func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64) error {
-	return c.WriteEvidenceCarrying(ctx, w, verdict, nil)
+	return c.WriteEvidenceCarrying(ctx, w, verdict, pb.Carries_CARRIES_UNSPECIFIED)
 }
 
-// WriteEvidenceCarrying is [Client.WriteEvidence] in the form that the caller chooses, unless that is nil.
-func (c *Client) WriteEvidenceCarrying(ctx context.Context, w io.Writer, verdict uint64, carries *pb.Carries) error {
+// WriteEvidenceCarrying is [Client.WriteEvidence] in the form that the caller chooses. One without the state is far smaller, but takes a run to check.
+func (c *Client) WriteEvidenceCarrying(ctx context.Context, w io.Writer, verdict uint64, carries pb.Carries) error {
 	r, err := read(ctx, c, (*node).GetEvidence, &pb.GetEvidenceRequest{Verdict: verdict})
 	if err != nil {
 		return err
@@ -48,14 +48,12 @@ func (c *Client) WriteEvidenceCarrying(ctx context.Context, w io.Writer, verdict
 	}
 	e := r.Evidence
 	switch {
-	case carries == nil:
-		e = evidence.Smaller(e, r.WithoutState)
-	case *carries == pb.Carries_CARRIES_UNSPECIFIED || len(evidence.BlobsOf(e)) == 0 && r.WithoutState == nil:
+	case carries == pb.Carries_CARRIES_UNSPECIFIED || len(evidence.BlobsOf(e)) == 0 && r.WithoutState == nil:
 	case r.WithoutState == nil:
 		return fmt.Errorf("the evidence of verdict %d cannot leave out its state, because %s", verdict, r.NeedsState)
 	default:
 		e = r.WithoutState
-		e.Carries = *carries
+		e.Carries = carries
 	}
 	disk, release, err := c.Blobs(ctx)
 	if err != nil {

@@ -40,7 +40,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The recalls of earlier nights take idle slots](idle-recalls.md) | 24 of 398 old results ran beside the new batch, where all had. |
 | [Name a silent liar from the marks that came with its root](silent-liars.md) | An executable pays 5 bytes a step. Step functions would pay 64 GB a night, and do not. |
 | [A machine that cannot repeat its step says so](retake.md) | A flipped bit is a verdict with no upload. |
-| [Evidence may carry the inputs, and leave the state to be rebuilt](small-evidence.md) | For a state of 1 GiB it has 3.2 MB, against 1.46 GB. |
+| [Evidence may carry the inputs, and leave the state to be rebuilt](small-evidence.md) | For a state of 1 GiB it has 3.2 MB, against 1.46 GB. It is not the default, since cheats can make it fail. |
 | [A job owes a liar an opponent, however it has ended](owed-opponents.md) | The replay is put off, and not given up. |
 | [A worker that evades a dispute gets no new work](evasive-workers.md) | A silent liar adds fewer results that must be recalled. |
 | [A recall has three reasons, and can be blocked](recall-reasons.md) | A rotted input held another lab's batch for over a minute, and now for 1.2 s. |

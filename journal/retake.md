@@ -37,3 +37,31 @@ One wrote hostile programs. They hid a random draw in the first stretch, left it
 **None of 846 honest answers was a retake.** It noted that a retake rests on the jail's argument from time (`whole/pace.go`), as a wrong step does. It could not try a kernel with a coarse clock.
 
 The other read the game's rules for a gain to a liar, and found none that a bad proof does not give. It objected that a retake skipped the search for hidden state, which is the only comparison of a restored run with one that never stopped. That search is back.
+
+## What it gave
+
+`measure/dispute.py --kind flip --mib 2048 --time-steps 120 --step 3 --honest-mbit 20`, with [both sides signing first](one-state.md): **each side sent under 1 MB**, against 2,165 MB.
+The verdict came 99 s after the roots of runs that took 182 s. That is one run, on overloaded cores. Before it, a run with 500 time steps and a flip in step 12 had no verdict when the script's 20 minutes were up.
+Its runs had taken 8 minutes on those cores and had no checkpoint, so the answer began at step 0. **The worker's own time is what is left of a flip.**
+
+## Where a flipped machine's time goes
+
+We had guessed that most of its 19 s in `thin_uplinks` was the check. That was wrong. These are seconds for that night's model on a whole core, whose run takes 2.6 s and has no checkpoint:
+
+| the flip is in step, of 128 | coming to it | the check | the search for hidden state | in all | an honest answer |
+| --- | --- | --- | --- | --- | --- |
+| 33 | 0.7 | 0.04 | 1.3 | 2.0 | 1.3 |
+| 63 | 1.3 | 0.6 | 2.6 | 4.5 | 1.3 |
+
+The first two columns were measured together, and are split by the length of a step. The model waits for each cell, so its check is no slower than its run. The simulator had charged four times that, and nothing for the search. It now charges both as measured.
+
+| `thin_uplinks`, simulated, on [checkpoints by size](checkpoints-by-size.md) | median | seeds | |
+| --- | --- | --- | --- |
+| before the retake, by the old charges | 1.62 | 200 | |
+| with it, and the search charged | 1.59 | 200 | |
+| the check charged as measured | 1.56 | 100 | This corrects the simulator, and is no gain. |
+| the search ends after half of its time, if its first run has not | 0.01 less | 200 | Not built. The error is 0.01. |
+| no search | 0.01 less | 200 | It was tried, and put back for safety. |
+| a run stands still while its worker answers | 0.03 less | 100 | Not built. It gave 0.10 to 0.15 before the checkpoints. Four other nights moved by 0.02 or less, two of them for the worse. |
+
+An honest answer about an executable now takes its step twice, and not three times: the run that gathers the chunks is also its check of a restored state. That should spare one restore and one step, which is too little to see in this model. We did not time it at 4 GiB.

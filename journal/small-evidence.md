@@ -10,8 +10,8 @@ The model is a stencil over 1 GiB with a lie in step 3 of 7, whose run takes 44 
 
 | the file holds | size | `evidence` | `verify` | |
 | --- | --- | --- | --- | --- |
-| the state | 1.46 GB | 7.1 s | 50 s | As it was. It stays, as `--carry state`. |
-| **the program and all of its inputs** | 3.2 MB | 0.05 s | 39 s | The default, if the other has over 10 MB and this is smaller. |
+| **the state** | 1.46 GB | 7.1 s | 50 s | As it was, and still the default. |
+| the program and all of its inputs | 3.2 MB | 0.05 s | 39 s | `--carry inputs`. |
 | only their digests | 3 kB | 0.02 s | 32 s | `--carry nothing`. `verify --worker-data` finds them in the convicted worker's own cache. |
 | the pieces that one short window touches | about 4 MB | | seconds | Not built. It takes up to four more rounds, and helps only against a liar that keeps answering. |
 
@@ -19,13 +19,14 @@ The model is a stencil over 1 GiB with a lie in step 3 of 7, whose run takes 44 
 
 The worker has signed the state's digest. So the rebuild need not be trusted, and no false evidence can pass: a state with that digest is judged as an uploaded one is, and any other is refused.
 
-## Why the default carries the inputs
+## Why the state stays the default
 
-The plan was a file with no inputs, which `verify` would be given beside it. But `twinstep evidence 17 | twinstep verify -` must go on working, so the default has to need nothing else.
-And `verify --inputs` already means that the file must be a receipt. A script that passes it must not get a yes from evidence.
+At first the default was the smaller of the two files that need nothing else, if the state had over 7 MB (7a4570dc). We took that back. The earlier releases promise that the evidence of a verdict verifies,
+and cheats can make a rebuild fail, as the last section says. A default must not weaken that. It also showed all of a job's inputs to whoever got the file.
+So `evidence` now names `--carry` when its file has over 10 MB.
 
-The price is that such a file shows all of the job's inputs, where the other shows the model's memory and what one step read. The convicted worker had them all.
-A job with 1 GB of input and 4 GiB of state gets 1.4 GB by default, and under 10 MB only with `--carry nothing`.
+The plan was that `verify` would be given the inputs beside the file. But `verify --inputs` already means that the file must be a receipt, and a script that passes it must not get a yes from evidence.
+So the inputs are in the file, or in a worker's directory. A job with 1 GB of input gets under 10 MB only with `--carry nothing`.
 
 ## When the state can be left out
 
@@ -37,7 +38,7 @@ The rebuild must arrive at the signed state, so that state must be the true one.
 | The outlines agree up to the section. | It says nothing of a state inside that section. |
 | **The other side, or every witness, holds the accepted root and has no verdict.** | Built. The job must have no alarm or recall, must not be unsure, and must still have its inputs. |
 
-So evidence that is fetched before the job is accepted is large. A later leg has the state by default, since its rebuild starts at step 0 of a run that may take weeks.
+So there is no small form before the job is accepted. The rebuild of a later leg starts at step 0, which may be weeks back.
 
 ## What stands in the way
 

@@ -42,12 +42,13 @@ func TestAnOwnerGetsSmallEvidenceOfALargeState(t *testing.T) {
 			verify := " >proof && env -u TWINSTEP_TOKEN twinstep verify proof --ca " + checkpoint.CA
 			proves := func(line string, leastBytes, mostBytes int) {
 				t.Helper()
-				if said, size := d.sh(0, line), len(d.read("proof")); !strings.Contains(said, "got step 12 wrong") || size < leastBytes || size > mostBytes {
+				said, size := d.sh(0, line), len(d.read("proof"))
+				if !strings.Contains(said, "got step 12 wrong") || strings.Contains(said, "--carry inputs") != (size > 10e6) || size < leastBytes || size > mostBytes {
 					t.Errorf("%s\nhas %d bytes, and says:\n%s", line, size, said)
 				}
 			}
-			proves("TWINSTEP_TOKEN=$(twinstep owner add eve --expires 1h 2>/dev/null) twinstep evidence 1"+verify, 100e3, 10e6)
-			proves("twinstep evidence 1 --carry state"+verify, 24e6, 50e6)
+			proves("TWINSTEP_TOKEN=$(twinstep owner add eve --expires 1h 2>/dev/null) twinstep evidence 1 --carry inputs"+verify, 100e3, 10e6)
+			proves("twinstep evidence 1"+verify, 24e6, 50e6)
 			proves("twinstep evidence 1 --carry nothing"+verify+" --worker-data "+eve.Disk(), 0, 10e3)
 			if said := d.sh(1, "twinstep evidence 1 --carry nothing"+verify); !strings.Contains(said, "--carry inputs") {
 				t.Errorf("with no inputs at hand:\n%s", said)

@@ -115,7 +115,9 @@ func (p *realProgram) catch(misdeed string) {
 		p.t.Fatalf("%v\n%s\n%s", err, p.twinstep("job", "night", "run"), worker.Log(logBytes))
 	}
 	done, err := worker.Misdeeds()
-	if p.must(err); len(done) != 1 || verdict.Kind != map[string]string{"lie": "wrong-step", "flip": "retake"}[misdeed] || verdict.Step != done[0].Step {
+	// A machine that has flipped a bit retakes its step, unless it is so slow that it is named in its absence.
+	namesAStep := verdict.Kind == "wrong-step" || verdict.Kind == "retake" && misdeed == "flip"
+	if p.must(err); len(done) != 1 || !namesAStep || verdict.Step != done[0].Step {
 		p.t.Fatalf("the worker did %+v, and the verdict is %+v", done, verdict)
 	}
 	worker.Kill()

@@ -68,24 +68,24 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 		Short: "Print a fault verdict's self-contained evidence",
 		Long: `Prints all that is needed to check a fault verdict, for the worker's owner or anyone else.
 
-That is the program, and the state before the wrong step. Once the job has been accepted, a state
-of over 7 MB gives way to all of the job's inputs, if those are smaller. "twinstep verify" then
-rebuilds the state, which takes as long as the run up to that step. --carry chooses for you:
+By default that is the program, and the state before the wrong step, which may take gigabytes.
+Once the job has been accepted, --carry can leave the state out. "twinstep verify" then rebuilds
+it, which takes as long as the run up to that step.
 
-  state    the program and the state, which is the quickest to check
-  inputs   the program and its inputs
+  state    the program and the state
+  inputs   the program and all of the job's inputs
   nothing  a few kB, for an owner whose worker still has the program and its inputs`,
 		Example: `  twinstep evidence 17 > 17.evidence
   twinstep verify 17.evidence --ca "$PIN"
   twinstep evidence 17 --carry nothing | twinstep verify - --ca "$PIN" --worker-data /var/lib/twinstep`,
 		Args: cli.Arguments("ID"),
 	}
-	// Trades the size of the file against the time to check it. The default is the smaller of the two forms that need nothing else.
-	// Choose "state" for a late step of a long run, and "nothing" if the inputs are large too. See journal/small-evidence.md.
-	command.Flags().StringVar(&carry, "carry", "", "put `WHAT` in the file: state, inputs or nothing")
+	// Leaving the state out took a file from 1.46 GB to 3.2 MB. It is off because cheats can sign a state that no run rebuilds, and
+	// the file then does not verify. Turn it on for a file that is too large to send. See journal/small-evidence.md.
+	command.Flags().StringVar(&carry, "carry", "state", "put `WHAT` in the file: state, inputs or nothing")
 	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
-		carries, known := map[string]*pb.Carries{
-			"": nil, "state": pb.Carries_CARRIES_UNSPECIFIED.Enum(), "inputs": pb.Carries_CARRIES_INPUTS.Enum(), "nothing": pb.Carries_CARRIES_NOTHING.Enum(),
+		carries, known := map[string]pb.Carries{
+			"state": pb.Carries_CARRIES_UNSPECIFIED, "inputs": pb.Carries_CARRIES_INPUTS, "nothing": pb.Carries_CARRIES_NOTHING,
 		}[carry]
 		if !known {
 			return cli.BadInput(fmt.Errorf("--carry is state, inputs or nothing, not %q", carry))
@@ -95,19 +95,33 @@ rebuilds the state, which takes as long as the run up to that step. --carry choo
 		if err != nil {
 			return cli.Exit(fmt.Errorf("%q is not the id of a verdict", args[0]), cli.ExitBadInput, hint)
 		}
+		var size byteCount
 		if terminal.IsTerminal(os.Stdout) {
 			var text strings.Builder
-			if err = c.WriteEvidenceCarrying(ctx, &text, id, carries); err == nil {
+			if err = c.WriteEvidenceCarrying(ctx, io.MultiWriter(&text, &size), id, carries); err == nil {
 				fmt.Fprintln(a.Out, terminal.PrintableLines(text.String()))
 			}
 		} else {
-			err = c.WriteEvidenceCarrying(ctx, a.Out, id, carries)
+			err = c.WriteEvidenceCarrying(ctx, io.MultiWriter(a.Out, &size), id, carries)
+		}
+		if err == nil && size > mailableBytes && carries == pb.Carries_CARRIES_UNSPECIFIED {
+			terminal.Note("It has %d MB. Once its job is accepted, `--carry inputs` or `--carry nothing` leaves the state out.", size/1e6)
 		}
 		if err == nil {
 			terminal.Note("This cluster's pin, for `twinstep verify --ca`: %s", c.Pin())
 		}
 		return cli.WithHint(err, client.ErrNotFound, hint)
 	})
+}
+
+const mailableBytes = 10e6
+
+// A byteCount counts what is written to it.
+type byteCount int64
+
+func (n *byteCount) Write(p []byte) (int, error) {
+	*n += byteCount(len(p))
+	return len(p), nil
 }
 
 func verifyCommand(a *cli.App) *cobra.Command {

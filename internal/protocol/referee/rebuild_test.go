@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
@@ -87,19 +85,6 @@ func TestEvidenceWithoutItsInputsNamesWhatItLacks(t *testing.T) {
 	_, err := evidence.Verify(t.Context(), bytes.NewReader(smallFile(c, pb.Carries_CARRIES_NOTHING)), By(book))
 	if !errors.Is(err, evidence.ErrLacksBlob) {
 		t.Errorf("it gives %v", err)
-	}
-}
-
-func TestOnlyALargeStateGivesWayToSmallerInputs(t *testing.T) {
-	for _, c := range []struct {
-		state, inputs uint64
-		small         bool
-	}{{5e6, 1e5, false}, {8e6, 1e5, true}, {4e9, 1e9, true}, {8e6, 1e9, false}} {
-		task := &pb.Task{Spec: &pb.Spec{Files: []*pb.Mount{{Pack: &pb.Content{Size: c.inputs}}}}}
-		withState, withInputs := &pb.Evidence{Task: task, Chunks: &pb.Content{Size: c.state}}, &pb.Evidence{Task: task, Carries: pb.Carries_CARRIES_INPUTS}
-		if proto.Equal(evidence.Smaller(withState, withInputs), withInputs) != c.small || evidence.Smaller(withState, nil) != withState {
-			t.Errorf("%+v is not so", c)
-		}
 	}
 }
 

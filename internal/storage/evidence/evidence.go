@@ -147,19 +147,6 @@ func blobsToCheck(e *pb.Evidence) (all []*pb.Content) {
 	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
 }
 
-// A file with up to so many bytes of blobs is under 10 MB, and can be sent by mail.
-const smallBytes = 7_000_000
-
-// Smaller returns the form that suits most readers, given one that has the state and one, or nil, that has the inputs. Either
-// file needs nothing else. To rebuild a state takes as long as the run up to it, so a small one is always carried.
-// So is one of a later leg, which may be weeks from the start.
-func Smaller(withState, withInputs *pb.Evidence) *pb.Evidence {
-	if size := content.Size(BlobsOf(withState)); withInputs != nil && withState.GetTask().GetSpec().GetLeg().GetStart() == nil && size > max(smallBytes, content.Size(BlobsOf(withInputs))) {
-		return withInputs
-	}
-	return withState
-}
-
 // An Examiner judges the signed answer in a file. Package referee has them.
 type Examiner interface {
 	Reexamine(ctx context.Context, e *pb.Evidence, disk pack.Disk) (*pb.Ruling, error)
