@@ -46,6 +46,10 @@ We first meant to count jobs. But 31 jobs of an hour are a night, and 10,000 of 
 | with `--clock 60`, 40 seeds: before | 11.8 | 13.8 | 1.856 |
 | and after | **2.87** | 3.12 | 1.860 |
 
+With the mends below, and other work on the large batch, 100 seeds gave 3.45, and 60 gave 3.37 at f2b19c38. One night on real processes gave **5.6**, from one batch of 15.9 s; the other four had 2.6 to 3.5.
+That was seed 7101, with `--core-share 0.16` on four cores that were also compiling. The median of five seeds has not been taken.
+The other five hard nights moved by at most 0.02 in the mean of 12 seeds, from dd8751b0 to 1c3fb6f7.
+
 With no mishap a small batch takes 7 to 8 s, which is 2.7. In most nights one of the 15 jobs meets the liar, and then takes a run, a check and a replay.
 
 **A wrong guess.** We took the batches that still waited 15 s for a race with the end of a long run. All that we read had gone to an idle worker which was rebuilding a long run's state for a dispute.

@@ -74,3 +74,21 @@ Timed alternately on an idle machine, `drill load --workers 3000 --jobs 200000` 
 The median latency was 1.7 to 1.8 s, and at 1fffd0c 1.8 to 2.2 s. So the latency is won back, and about a fifth of the rate is still lost.
 
 `accept small_batches` still fails at 443238a: the coordinators took 3.4%, and the limit is 3%. That is one run, with a little other work on the machine. The shorter timing samples brought no gain that it could show.
+
+## Two rules that we meant to delete
+
+[An earlier test](runs/hard-nights-by-change.md#each-by-itself) found no gain from two rules, in 40 seeds. We switched each off again at 4b406140. These are means of the simulated seeds 301 to 380.
+
+| | `few_runs` | `changing_fleet` | `many_lost` | `thin_uplinks` | `late_turn` |
+| --- | --- | --- | --- | --- | --- |
+| with both | 1.757 | 1.444 | 1.821 | 1.570 | 1.515 |
+| without the longest check first | 1.798 | 1.461 | 1.814 | 1.562 | 1.542 |
+| without short lists for draws that bound nothing | 1.774 | 1.458 | 1.846 | 1.564 | 1.522 |
+
+Each gains 0.01 to 0.02 over the five, which is about the error, and is never clearly worse. Both stay.
+
+## 100,000 machines still take too much
+
+`BenchmarkScheduler/100000x4` took 0.50 of a core at f2b19c38, in one run on a host that was overloaded. Earlier runs had 0.34 to 0.38, and the target is 0.25. With 10,000 machines the figure is as it was before labs' shares and overtaking.
+The profile is flat: new views 23%, heartbeats 23%, grants 18%, rankings and draws 14%, stale workers 8% and sweeps 7%. The largest single costs look like misses of the processor's cache.
+One is avoidable. Each round of `feed` reads every hungry worker again, which is 8%. We did not get to that, and it would not be enough.
