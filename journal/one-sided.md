@@ -47,21 +47,17 @@ We first blamed both hangs on collective calls in which only one group sends. Th
 
 ## XIOS
 
-Both versions were built from their source at `-O0`, with serial NetCDF. Their `generic_testcase` ran with two ranks of the model and one server, on three cores of a busy machine, once each.
+Both versions were built from their source at `-O0`, with serial NetCDF. Their `generic_testcase` ran with two ranks of the model and one server.
+XIOS 2 made 11,300 standstills in a day of its test, and XIOS 3 55,700 in four time steps. All 19 variables of XIOS 3's file equal a native run's, byte for byte. Its attributes `timeStamp` and `uuid` differ.
+That version aborts natively if a serial build is asked for `one_file`, so we asked for `multiple_file`. In XIOS 2, with `xios_server.exe` as a second program, a worker that lied at step 7 was convicted at step 7, twice.
 
-| | seconds in the jail | natively | standstills |
-| --- | --- | --- | --- |
-| XIOS 2, a day | 4.9 | 5.1 | 11,300 |
-| XIOS 3, four time steps | 9.5 | 13.3 | 55,700 |
+**`exec` then waited for minutes in its comparison,** while two ranks spun. The test begins by timing a loop again and again, until that takes one second to within 1%. An experiment of the comparison is one step, in which
+work does not move the clock, so it runs to its limit. That is still so. The same loop is most of the test's time, in the jail (4.9 and 9.5 s) and natively (5.1 and 13.3 s), so those figures say nothing of XIOS's speed.
 
-All 19 variables of XIOS 3's file equal a native run's, byte for byte. Its attributes `timeStamp` and `uuid` differ. That version aborts natively if a serial build is asked for `one_file`, so we asked for `multiple_file`.
-In XIOS 2, with `xios_server.exe` as a second program, a worker that lied at step 7 was convicted at step 7.
-
-**A poller held up the server.** `exec` then waited for minutes in its comparison. Two ranks spun, and stopped only eight times a second.
-After 4,096 tests in vain, our library [answers up to 1,020 at a time by itself](when-the-clock-jumps.md). That was meant for a rank beside a sleeper. But each of the server's calls on a file needs a standstill, and so waited for 1,020 passes of its clients' loop.
-With meters, a slice bounds that wait. A capture and an experiment have none.
+**Our first guess was wrong, but found something else.** After 4,096 tests in vain, our library [answers up to 1,020 at a time by itself](when-the-clock-jumps.md). That was meant for a rank beside a sleeper.
+But each of a server's calls on a file needs a standstill, and so waited for that many passes of its clients' loop, or for the end of their slice.
 
 The library cannot see that another rank is busy: to read the clock would keep the kernel from seeing that it repeats itself. So an exchange now says whether the job has changed in its last 60 standstills, if the caller asks.
-The kernel already had that count in its state. An earlier library does not ask, so its states are the same.
+The kernel already had that count in its state. An earlier library does not ask, so its states are the same. We did not measure what XIOS gains. The first test of this passed without it too, since its slices were tiny.
 
 A server still overlaps little with its model, since each of its calls on a file, and each test in vain, waits for the end of the model's slice. We did not time a large grid.

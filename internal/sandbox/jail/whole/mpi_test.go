@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 // captureMPI compiles one of package mpi's test programs, and captures a launch of it on three ranks.
@@ -39,8 +40,9 @@ func TestOurMPIGivesWhatMPICHDoesUnderAnySchedule(t *testing.T) {
 func TestOurMPIKeepsNoRankWaiting(t *testing.T) {
 	for _, how := range []string{"overtake", "crowd-out", "poll-alone", "flood", "write"} {
 		t.Run(how, func(t *testing.T) {
-			f, p := captureMPI(t, "onesided", how)
-			m := startOn(t, p, f.job(), 1, 0)
+			f, _ := captureMPI(t, "onesided", how)
+			f.Pace.Step = 0 // or short slices would end each wait
+			m := startOn(t, must(Load(f.Build, familyMemory, time.Hour)), f.job(), 1, 0)
 			defer m.Close()
 			if err := finish(m); err != nil {
 				t.Fatal(err)
