@@ -124,6 +124,9 @@ func (p *prover) runSlowly(ctx context.Context, job trace.Job, traceFile trace.F
 		owed -= woke.Sub(asleep)
 		return err
 	}
+	if job.Keeper != nil {
+		job.Keeper = untimedKeeper{job.Keeper, &woke}
+	}
 	root, err := trace.Honest(p.program).Run(ctx, job, traceFile, func(step uint64) {
 		if dawdle() == nil && progress != nil {
 			progress(step)
@@ -133,6 +136,18 @@ func (p *prover) runSlowly(ctx context.Context, job trace.Job, traceFile trace.F
 		return nil, err
 	}
 	return root, dawdle()
+}
+
+// An untimedKeeper keeps the time for which a run stands aside from counting as work.
+type untimedKeeper struct {
+	trace.Keeper
+	woke *time.Time
+}
+
+func (k untimedKeeper) Wish() trace.Wish {
+	asked := time.Now()
+	defer func() { *k.woke = k.woke.Add(time.Since(asked)) }()
+	return k.Keeper.Wish()
 }
 
 func (p *prover) waitForever(ctx context.Context) error {
