@@ -312,8 +312,9 @@ func (au *Auditor) checkVerdict(store ledger.Reader, job *ledgerpb.Job, v *pb.Ve
 		deed.Kind = Lie
 	}
 	want, ok := verdictFor[deed.Kind]
-	// These two go wrong only in their run, and answer as an honest machine does.
-	if ruling.GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE && program.KindOf(spec) == program.Executable && (deed.Kind == Flip || deed.Kind == Early) {
+	// The first two go wrong only in their run, and answer as an honest machine does. A lazy one cannot forge its exit again, nor deny the end of a leg.
+	ownsUp := deed.Kind == Flip || deed.Kind == Early || deed.Kind == Lazy && spec.Leg != nil
+	if ruling.GetKind() == pb.VerdictKind_VERDICT_KIND_RETAKE && program.KindOf(spec) == program.Executable && ownsUp {
 		want = ruling.Kind
 	}
 	switch {
