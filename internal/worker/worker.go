@@ -232,6 +232,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (e
 		planner: workerside.New(workerside.Config{
 			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
 			Platforms: cfg.Programs.Platforms(), Deadline: cfg.Deadline, IdleExit: cfg.IdleExit, HandsOver: cfg.SharedDir != "", Seed: rand.Uint64(),
+			Nodes: len(cfg.Token.Nodes),
 		}),
 		host:    sandbox.New(cfg.Programs, cfg.Prover),
 		stops:   make(map[workerside.ID]context.CancelCauseFunc),

@@ -102,13 +102,19 @@ func (a *Planner) Disconnected(now time.Time) (pause time.Duration) {
 		a.stopwatch.reset(now)
 	}
 	l.stream = stream{}
-	return pause + a.jitter(min(minRedial+now.Sub(l.downSince)/5, maxRedial))
+	return pause + a.perNode(a.jitter(min(minRedial+now.Sub(l.downSince)/5, maxRedial)))
 }
 
 // TurnedAway is [Planner.Disconnected] for a dial that a node had no time for.
 func (a *Planner) TurnedAway(now time.Time) time.Duration {
 	a.Disconnected(now)
-	return minRedial + a.placeWithin(min(max(minReturn, now.Sub(a.link.downSince)), maxReturn))
+	return minRedial + a.perNode(a.placeWithin(min(max(minReturn, now.Sub(a.link.downSince)), maxReturn)))
+}
+
+// perNode shortens the pause between two dials, so that a round of many nodes takes no longer than one of three. Only one of them may have room.
+func (a *Planner) perNode(pause time.Duration) time.Duration {
+	const usualNodes = 3
+	return pause * usualNodes / time.Duration(max(a.cfg.Nodes, usualNodes))
 }
 
 // placeWithin draws the worker's moment in a span that a crowd shares. Those that hold work take the first half.

@@ -69,3 +69,17 @@ func TestWorkersComeBackSpreadOutWithThoseThatHoldWorkFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundOfSevenNodesTakesNoLongerThanOneOfThree(t *testing.T) {
+	rounds := func(nodes int) (count int) {
+		now := time.Unix(0, 0)
+		a := New(Config{Slots: 1, Nodes: nodes})
+		for dials, end := 0, now.Add(time.Hour); now.Before(end); dials++ {
+			now, count = now.Add(a.TurnedAway(now)), dials/nodes
+		}
+		return count
+	}
+	if three, seven := rounds(3), rounds(7); seven < three*9/10 || seven > three*11/10 {
+		t.Errorf("in an hour of being turned away, it goes round three nodes %d times, and round seven %d times", three, seven)
+	}
+}

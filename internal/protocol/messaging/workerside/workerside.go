@@ -31,6 +31,8 @@ type Config struct {
 	HandsOver bool
 	// Seed spreads its timers from those of other workers.
 	Seed uint64
+	// Nodes is how many its token names.
+	Nodes int
 }
 
 // An Planner is one worker's mind. It is not safe for concurrent use, and never
