@@ -72,6 +72,7 @@ type Judge struct {
 	unmarked        flag
 	doubted, proven sync.Once // each writes doubtFile
 
+	// Every request takes mu, so nobody may wait for the ledger while holding it. See [Judge.view].
 	mu      sync.Mutex
 	lineage lineage
 	latest  milestone
@@ -101,6 +102,16 @@ func NewJudge(cfg *config.Config, dataDir string, l Ledger, log *slog.Logger) (j
 	}
 	j.era = last
 	return j, nil
+}
+
+// view runs f with the ledger and the judge's lock, which it takes in that order. The other way round, a busy
+// ledger would let one caller in between two entries, and all other requests would stand in line behind those.
+func (j *Judge) view(f func(ledger.Reader)) {
+	j.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		f(r)
+	})
 }
 
 func (j *Judge) lone() bool { return len(j.cfg.Nodes) == 1 }

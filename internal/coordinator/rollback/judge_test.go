@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -224,4 +225,29 @@ func TestALoneImageFromBeforeARestoresFirstStartStopsForTheWritesSince(t *testin
 	if live.dir = t.TempDir(); live.start() != nil || live.stopsFor(seen) {
 		t.Error("a whole ledger stops because it has lost the name of its era")
 	}
+}
+
+// A busyLedger lets a reader in only once so many are waiting, as a real one lets in all that have waited for an entry.
+type busyLedger struct {
+	*world
+	waiting *sync.WaitGroup
+}
+
+func (l busyLedger) View(f func(*ledger.Ledger, ledger.Reader)) {
+	l.waiting.Done()
+	l.waiting.Wait()
+	l.world.View(f)
+}
+
+// If one caller kept the others out meanwhile, this would never end.
+func TestCallersWaitForABusyLedgerTogether(t *testing.T) {
+	w, waiting := found(t, 3), new(sync.WaitGroup)
+	w.Judge.ledger = busyLedger{w, waiting}
+	var callers sync.WaitGroup
+	waiting.Add(4)
+	for range 2 {
+		callers.Go(func() { w.Milestone() })
+		callers.Go(func() { w.Describe(new(backup.Manifest)) })
+	}
+	callers.Wait()
 }

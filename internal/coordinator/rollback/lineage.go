@@ -41,20 +41,26 @@ const (
 func NextEpoch(known int64) int64 { return max(time.Now().UnixMilli(), known+1) }
 
 func (j *Judge) readLineage() error {
+	sources, err := j.ledger.Sources()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.lineage.readRestores(j.ledger)
+	j.lineage.setRestores(sources)
+	return err
 }
 
 func (l *lineage) readRestores(of Ledger) error {
 	sources, err := of.Sources()
+	l.setRestores(sources)
+	return err
+}
+
+func (l *lineage) setRestores(sources [][]byte) {
 	l.restores = backup.ParsePoints(sources)
 	for i, p := range l.restores {
 		if l.epoch = max(l.epoch, p.Epoch); i == 0 {
 			l.restoredAt = ledger.Progress{Asked: p.Commands, Statements: p.Statements}
 		}
 	}
-	return err
 }
 
 // readChoices takes in those that other nodes may have logged since the last call.
@@ -72,20 +78,22 @@ func (l *lineage) readChoices(r ledger.Reader) {
 }
 
 func (j *Judge) readChoices() lineage {
+	j.view(j.lineage.readChoices)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { j.lineage.readChoices(r) })
 	return j.lineage
 }
 
 // OnTrial reports whether the ledger is a restored one that has confirmed nothing yet.
 func (j *Judge) OnTrial() (is bool) {
-	if replica.WasRestored(j.ledger.History()) {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		if !j.latest.Wrote && (j.lineage.restores != nil || j.lineage.readRestores(j.ledger) == nil) {
-			j.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { is = !ledger.ConfirmedSince(r, j.lineage.restoredAt) })
-		}
+	if !replica.WasRestored(j.ledger.History()) {
+		return false
+	}
+	j.mu.Lock()
+	wrote, hasRead := j.latest.Wrote, j.lineage.restores != nil
+	j.mu.Unlock()
+	if !wrote && (hasRead || j.readLineage() == nil) {
+		j.view(func(r ledger.Reader) { is = !ledger.ConfirmedSince(r, j.lineage.restoredAt) })
 	}
 	return is
 }

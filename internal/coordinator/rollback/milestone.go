@@ -55,9 +55,7 @@ func (j *Judge) sign() (signed string, wrote bool) {
 	}
 	// This is read first. A milestone must not claim entries for a time after the operator gave them up.
 	overrides, history := j.ledger.Status().Overrides, j.ledger.History()
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+	j.view(func(r ledger.Reader) {
 		at := ledger.ReadProgress(r)
 		// A ledger that has confirmed nothing may be on the wrong disks, and its milestone would displace the proof.
 		if at == (ledger.Progress{}) || at == j.latest.At && overrides == j.latest.Overrides {
@@ -75,6 +73,8 @@ func (j *Judge) sign() (signed string, wrote bool) {
 		text, _ := json.Marshal(j.latest) // it has only plain fields
 		j.signed = identity.FormatMark(series, at.Asked+uint64(at.Statements), base64.RawURLEncoding.EncodeToString(append(mac(j.key, text), text...)))
 	})
+	j.mu.Lock()
+	defer j.mu.Unlock()
 	return j.signed, j.latest.Wrote
 }
 
