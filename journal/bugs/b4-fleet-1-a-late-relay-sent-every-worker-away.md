@@ -12,6 +12,7 @@ Found by: `drill fleet` with 100,000 workers, on the code of ca890a20
 
 After a relay had failed, the next had every worker's heartbeat, with the prefix of each run. That is tens of megabytes, and a busy leader needs more than a relay's 2 s for it.
 After 15 s of failures a node takes itself for stranded. We infer this from the reason that the workers were given, since no node logs a failed relay.
+[The line at the judge](b4-fleet-4-every-request-stood-behind-the-judge.md), which we found later, may have had a part in it.
 
 ## Fix
 

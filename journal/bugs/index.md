@@ -751,6 +751,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A test of memory measured nothing for one worker](flaky-jail-1-memory-of-a-process-that-had-ended.md)
 - [The jail's states could change under one format number](known-36-states-change-under-one-version.md)
 - [`measure/accept` failed on every workload that has a verdict](measure-1-accept-asks-a-stopped-cluster.md)
+- [`drill misfits` could not fill its fleet](b4-fleet-3-misfits-never-filled-its-fleet.md)
 
 ## Something had no bound
 
@@ -808,6 +809,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A small model with many steps waits for disk](steps-take-the-disk.md)
 - [Uploads filled the disks, and the nodes could not start again](storage-1-uploads-stop-the-nodes.md)
 - [A bucket larger than a node's disk could not be backed up](storage-5-backup-of-a-large-bucket.md)
+- [One late relay made every later one late](b4-fleet-1-a-late-relay-sent-every-worker-away.md)
 
 ## A failure was dropped, or taken for something else
 
@@ -906,6 +908,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [After one lost disk, three running nodes never elected a leader](storage-13-floor-from-a-lost-disk.md)
 - [A write that was held up was applied again, and undid a later one](storage-3-late-write-undoes-a-later-one.md)
 - [A token could begin more uploads to the bucket than its limit allows](uploads-being-opened-escape-the-limit.md)
+- [A full node took 1,400 more workers](b4-fleet-2-a-full-node-took-more-workers.md)
 
 ## An upgrade missed something
 
@@ -1061,3 +1064,4 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A run whose steps became much slower reported no progress](liveness-8-slow-phase.md)
 - [`status` stopped its advice once every job had started](neglected-1-advice-stops-early.md)
 - [A node that crashed left a core file](replica-4-crash-left-a-core.md)
+- [On a busy leader every request stood in one line](b4-fleet-4-every-request-stood-behind-the-judge.md)

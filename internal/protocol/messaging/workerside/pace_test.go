@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -73,7 +74,7 @@ func TestWorkersComeBackSpreadOutWithThoseThatHoldWorkFirst(t *testing.T) {
 func TestARoundOfSevenNodesTakesNoLongerThanOneOfThree(t *testing.T) {
 	rounds := func(nodes int) (count int) {
 		now := time.Unix(0, 0)
-		a := New(Config{Slots: 1, Nodes: nodes})
+		a := workerside.New(workerside.Config{Slots: 1, Nodes: nodes})
 		for dials, end := 0, now.Add(time.Hour); now.Before(end); dials++ {
 			now, count = now.Add(a.TurnedAway(now)), dials/nodes
 		}
