@@ -7,7 +7,7 @@ Found by: `drill fleet` with 100,000 workers, on a3a99b9b
 ## How it showed
 
 The leader was cut off while results were coming in, and its successor's host stole half of its time. It took in about 150 workers a second. A minute later all other nodes took themselves
-for stranded, and dismissed their workers again and again for 80 s. At one point 60,000 were connected, and `status` gave no answer.
+for stranded, and dismissed their workers again and again for 80 s. At one point 22,000 were connected, and `status` gave no answer.
 
 ## Cause
 
