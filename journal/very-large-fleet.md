@@ -32,7 +32,7 @@ What failed was each place where all requests stand in one line.
 | A new leader sweeps again after a second | It had waited 5 s with 92,000 hungry workers. Not measured again. |
 | A round of seven nodes takes as long as one of three | Not measured by itself. |
 
-The second, fourth and fifth rows together took the batch from 805 s to 617 s, on different hosts.
+All but the first, the third and the last two together took the batch from 805 s to 617 s, on different hosts.
 
 ## Options that we did not build
 
