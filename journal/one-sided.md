@@ -54,6 +54,9 @@ That version aborts natively if a serial build is asked for `one_file`, so we as
 **`exec` then waited for minutes in its comparison,** while two ranks spun. The test begins by timing a loop again and again, until that takes one second to within 1%. An experiment of the comparison is one step, in which
 work does not move the clock, so it runs to its limit. That is still so. The same loop is most of the test's time, in the jail (4.9 and 9.5 s) and natively (5.1 and 13.3 s), so those figures say nothing of XIOS's speed.
 
+With that loop taken out, XIOS 3 went through `exec` as two programs, and its liar was convicted at step 7 too. But `exec` exited 1, and asked for `--may-differ` for two logs, which list messages as they came.
+It also said that a worker's run took 68 s, against 1.9 s outside. That worker had one slot, on an overloaded machine. Even so, **a short run of XIOS 3 is far slower than at home:** each test in vain, and each hand-over between its threads, is a standstill.
+
 **Our first guess was wrong, but found something else.** After 4,096 tests in vain, our library [answers up to 1,020 at a time by itself](when-the-clock-jumps.md). That was meant for a rank beside a sleeper.
 But each of a server's calls on a file needs a standstill, and so waited for that many passes of its clients' loop, or for the end of their slice.
 
