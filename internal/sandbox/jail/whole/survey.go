@@ -47,7 +47,7 @@ type survey struct {
 	profiles map[string]*profile
 	windows  []window
 	entries  int
-	// calm is about how long it has been in code that it knew, and startUp is more than full speed takes to get past its last skip.
+	// calm is about how long it has been in code that it knew, and startUp is more than full speed takes to get past the new code.
 	calm, startUp time.Duration
 }
 
@@ -80,6 +80,9 @@ func (p *Program) survey(start func(program.Program) (program.Instance, error), 
 		if !memory.isFilling(s.instance, spent) {
 			took += spent
 		}
+		if !isLate && s.calm == 0 {
+			s.startUp = took / 2 // full speed gets through new code in far less
+		}
 		w := window{instructions: float64(taken), stateBytes: s.lane.running.stateBytes()}
 		s.windows, total = append(s.windows, w), total+taken
 		t.MemoryBytes = max(t.MemoryBytes, w.stateBytes)
@@ -101,8 +104,8 @@ func (p *Program) survey(start func(program.Program) (program.Instance, error), 
 			return nil, s.explain(err)
 		}
 	}
-	if s.startUp > 0 {
-		s.weighStartUp()
+	if s.weighStartUp(); t.Exited && took < patience {
+		s.startUp = 0 // it may be all start-up
 	}
 	t.noteMemory(zeros / float64(total))
 	t.Limit, t.Observed, t.hasDeadline = s.enoughMemory(), s.observed(), s.kernel.Observed().HasDeadline
@@ -239,7 +242,7 @@ func (s *survey) compact() {
 	}
 }
 
-// weighStartUp follows a survey that has skipped. A job spends most of its time in what came after the last skip, so
+// weighStartUp does nothing unless the survey has skipped. A job spends most of its time in what came after the last skip, so
 // that counts for half. And the speed is measured there, so what came before needs more weight, or its steps would be too long.
 func (s *survey) weighStartUp() {
 	for _, seen := range s.profiles {
