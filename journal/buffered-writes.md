@@ -15,6 +15,8 @@ That one buffered only the standard output, crashed on a bad pointer, and change
 
 The buffer has 8 KiB and is memory of the state, so a forged one is the same everywhere. A test gives random programs to builds with and without it, and wants equal files, clocks, times of files, races and crashes.
 
+Five million lines of `printf` and `fflush` now take **0.61 times native**: 4.6 s of the processor for 7.6 s, side by side on one busy core, once.
+
 ## An independent attempt to break it
 
 It tried 3,300 ends of steps for one inside the stub, and read the routes through `fork`, `exec` and ranks. Those held. It found two things, and both have a test:

@@ -39,11 +39,37 @@ A trial of under 2^28 instructions is fitted as before, and no pinned root moved
 A trial runs in translation for its 10 s, as before. If it is then still meeting new blocks, it takes turns between 50 ms of that and 300 ms at full speed, until it has been in known code for 2 s.
 Each sample stands for its skip. So only a program that is still starting has a longer trial, by about twice its native start-up, since its speed is measured after that.
 
+Every trial that does not exit now measures its speed beyond the new code. JAX's had been 8,192 from its imports, for a model that runs at 1,024, so its third step took too long.
+
 We did not skip from the start, which would be quicker. A short trial would then lose its whole main loop in one skip.
 
 ## The bytes of fcos
 
-`mov %rbx, %rcx; call *%rax` holds `d9 ff`. `fcos` is now replaced in generated code only if another instruction of the x87 follows, as one that stores its result does. Elsewhere it runs as it is, and stops the check.
+`mov %rbx, %rcx; call *%rax` holds `d9 ff d0`. With that page in translation the column physics took 2.2 times native, and without 1.09.
+We first replaced `fcos` only before another instruction of the x87, which left `fcos; ret` with the host's bits. Now it is replaced before every byte but `d0`. There it runs as it is, and stops the check.
+
+## Speed
+
+Processor time of a worker's whole run, over that of a native run beside it on the same core. Each is one run on a very busy machine, with no flag, and includes laying the program out.
+All were taken before the last change to `fcos`, and only JAX's after the last change to the trial. These runs' outputs were not compared.
+
+| model | native seconds | the first stage, on other lengths | times native |
+| --- | --- | --- | --- |
+| numba, a stencil whose time loop is generated too | 98 | 2.2, with the loop in Python | **1.05** |
+| JAX, the same stencil | 73 | 1.5 | **1.05** |
+| Julia, the same | 65 | 2.4 | **0.93** |
+| Julia, column physics with many calls | 72 | | **1.09** |
+| PyTorch, two convolutions, with an earlier fit, and by the time that had passed | 60 | 2.0 | **0.82** |
+VEROS
+
+| start-up, in seconds | native | a worker's first job | its later ones |
+| --- | --- | --- | --- |
+| numba | 1.8 | 6.0 | 3.9 |
+| JAX | 2.2 | 9.6 | 4.0 |
+| Julia | 0.7 | 4.9 | 1.2 |
+TORCH
+
+The first job reads and sweeps 300 to 550 MB of code. The column physics took 3.8 times native with only the trial and patterns, 2.2 with the main path too, and 1.09 with the rule for `fcos`.
 
 ## Variables
 

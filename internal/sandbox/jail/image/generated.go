@@ -54,11 +54,9 @@ func (img *Image) replacesInCopies() bool {
 // replacedInCopies are those remedies, which [Image.MayRunInPlace] must all find.
 var replacedInCopies = []*remedy{cpuid, xgetbv, rcpps, rsqrtps, x87Function, remainder}
 
-// The bytes of fcos are common where one instruction ends and a call begins, and would keep many pages from running in place.
-// So it is replaced only before another instruction of the x87's, such as the one that stores its result. Anywhere else it stops the check.
-const fcos = 0xff
-
-func isX87(opcode byte) bool { return opcode&^7 == 0xd8 }
+// The bytes of fcos are common where one instruction ends and `call *%rax` begins, and would keep many pages from running in place.
+// So it is not replaced before the last byte of that call, and stops the check there. After a real fcos, that would be a shift of a byte.
+const fcos, endOfCall = 0xff, 0xd0
 
 // remedyInCopy returns nil unless the copy of the generated instruction at code[at:] is to be something else.
 func (img *Image) remedyInCopy(d decoded, code []byte, at int) *remedy {
@@ -68,7 +66,7 @@ func (img *Image) remedyInCopy(d decoded, code []byte, at int) *remedy {
 		return pause
 	}
 	r := remedyFor(d, code[at:])
-	if r == x87Function && d.modRM == fcos && at+d.length < len(code) && !isX87(code[at+d.length]) {
+	if r == x87Function && d.modRM == fcos && at+d.length < len(code) && code[at+d.length] == endOfCall {
 		return nil
 	} else if !slices.Contains(replacedInCopies, r) || img.Experiment == LeastRewriting && r.substitute == "" {
 		return nil
@@ -100,7 +98,7 @@ func mayBeReplaced(code []byte) bool {
 		return at(1, func(b byte) bool { return b&0x1f == 1 }) && at(3, isApproximate)
 	case 0xd9:
 		if at(1, is(fcos)) {
-			return at(2, isX87)
+			return at(2, func(b byte) bool { return b != endOfCall })
 		}
 		return at(1, func(b byte) bool { return x87.IsFunction(b) || decoded{opcode: 0xd9, modRM: b}.isRemainder() })
 	case 0xf3:

@@ -40,3 +40,12 @@ func TestOrdinaryGeneratedCodeRunsInPlace(t *testing.T) {
 		t.Error("it may not")
 	}
 }
+
+func TestFcosIsReplacedBeforeAnythingButTheEndOfACall(t *testing.T) {
+	for next := range 256 {
+		img, code := new(Image), []byte{0xd9, 0xff, byte(next), 0, 0, 0, 0}
+		if isReplaced := img.remedyInCopy(decodeAt(code, 0), code, 0) == x87Function; isReplaced != (next != 0xd0) || img.MayRunInPlace(code) == isReplaced {
+			t.Errorf("before %#x, it is replaced: %v", next, isReplaced)
+		}
+	}
+}
