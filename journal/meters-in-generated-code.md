@@ -50,8 +50,8 @@ We first replaced `fcos` only before another instruction of the x87, which left 
 
 ## Speed
 
-Processor time of a worker's whole run, over that of a native run beside it on the same core. Each is one run on a very busy machine, with no flag, and includes laying the program out.
-All were taken before the last change to `fcos`, and only JAX's after the last change to the trial. These runs' outputs were not compared.
+Processor time of a worker's whole run, over that of a native run beside it on the same core. Each is one run on a very busy machine, with no flag but that of Veros, and includes laying the program out.
+Only that of PyTorch came after the last change to `fcos`, and only it and JAX after the last change to the trial. These runs' outputs were not compared, but shorter ones of numba and of the physics were.
 
 | model | native seconds | the first stage, on other lengths | times native |
 | --- | --- | --- | --- |
@@ -59,15 +59,15 @@ All were taken before the last change to `fcos`, and only JAX's after the last c
 | JAX, the same stencil | 73 | 1.5 | **1.05** |
 | Julia, the same | 65 | 2.4 | **0.93** |
 | Julia, column physics with many calls | 72 | | **1.09** |
-| PyTorch, two convolutions, with an earlier fit, and by the time that had passed | 60 | 2.0 | **0.82** |
-VEROS
+| PyTorch, two convolutions; outside, a third of its time goes on the kernel | 79 | 2.0 | **0.71** |
+| Veros on JAX, the ACC for 400 days, with `--trial-time 100s` | 141 | | **1.71** |
 
 | start-up, in seconds | native | a worker's first job | its later ones |
 | --- | --- | --- | --- |
 | numba | 1.8 | 6.0 | 3.9 |
 | JAX | 2.2 | 9.6 | 4.0 |
 | Julia | 0.7 | 4.9 | 1.2 |
-TORCH
+| PyTorch | 2.4 | 12.8 | 6.4 |
 
 The first job reads and sweeps 300 to 550 MB of code. The column physics took 3.8 times native with only the trial and patterns, 2.2 with the main path too, and 1.09 with the rule for `fcos`.
 
@@ -85,6 +85,7 @@ Reading for another attack showed that a jump straight to a meter's trap [put un
 
 ## What stands in the way
 
+- Veros misses the aim of 1.25. Meters ended all its steps and it never went back, but we did not find where its time goes. It compiles for 45 s, so the usual trial misses some of its files, and its fitting took many minutes.
 - A page whose bytes look like another pinned instruction still runs as a copy, and takes the process with it until its next stop.
 - A stub's page lies beside the mapped memory around its code. If gigabytes are mapped after the code's room, that can be too far for a jump.
 - A trial that exits during a skip has not seen its end. A compiler that stays in known code for 2 s ends the warming up early.
