@@ -111,7 +111,7 @@ func (s *Scheduler) requestDrawFor(c *drawing, q *estimate.Queue, e estimate.Wai
 		candidates = []*estimate.Attempt{nil}
 	}
 	switch {
-	case s.replacesFailing(c.short, q, job):
+	case len(candidates) > 0 && s.replacesFailing(c.short, q, job, candidates[0]):
 	case (len(candidates) == 0 || job.Replayed) && s.requestQuickDraw(c, q, job):
 	case slices.ContainsFunc(candidates, func(a *estimate.Attempt) bool {
 		// With a trusted replay, any ranking is enough for a draw. One that left out the only

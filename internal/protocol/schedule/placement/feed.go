@@ -357,10 +357,7 @@ func (s *Scheduler) suitsDebt(q *estimate.Queue, w *estimate.Worker, o *estimate
 		return false
 	}
 	// A party's quickest worker may be one that only stalls, and would use up the job's attempts.
-	timeouts := func(by func(*estimate.Attempt) bool) int {
-		return len(slices.DeleteFunc(slices.Clone(d.Job.Attempts), func(a *estimate.Attempt) bool { return !a.TimedOut || !by(a) }))
-	}
-	relieves := timeouts(func(a *estimate.Attempt) bool { return a.Party == d.Party }) > 2*timeouts(func(a *estimate.Attempt) bool { return a.WorkerID == w.Id })+1
+	relieves := timeouts(d.Job, func(a *estimate.Attempt) bool { return a.Party == d.Party }) > 2*timeouts(d.Job, func(a *estimate.Attempt) bool { return a.WorkerID == w.Id })+1
 	if standing == nil || relieves {
 		return true
 	}
@@ -370,4 +367,14 @@ func (s *Scheduler) suitsDebt(q *estimate.Queue, w *estimate.Worker, o *estimate
 	}
 	allowed := max(s.TimeUntil(d), s.UsualAllowance(d.Job, estimate.Scale(patience.AllowedRun(s.Timing(d.Job), d.Job, w.Slowness), w.Turns(d.Job))))
 	return !w.Suspect && s.inTime(w, d.Job, max(s.Backlog(q), standing.wait)) && estimate.Scale(s.prospect(w, d.Job), estimate.AboutAsFast) <= allowed
+}
+
+// timeouts counts those among some of a job's attempts.
+func timeouts(job *estimate.Job, among func(*estimate.Attempt) bool) (count int) {
+	for _, a := range job.Attempts {
+		if a.TimedOut && among(a) {
+			count++
+		}
+	}
+	return count
 }

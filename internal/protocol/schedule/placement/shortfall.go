@@ -33,12 +33,17 @@ func (s *Scheduler) newShortfall(r *ranking, ready draws) *shortfall {
 	}
 }
 
-// replacesFailing has the referee take a recall whose draw could only fall on parties that fail every job. Each run that
-// they lose ends in a replay anyway, and one staller would otherwise hold up all recalls in turn.
-func (s *Scheduler) replacesFailing(short *shortfall, q *estimate.Queue, job *estimate.Job) bool {
-	isSound := func(c *contender) bool { return !job.Bars(&c.Party.Party) && !c.Party.Failing() }
-	return job.Recalled && !job.Replayed && !slices.ContainsFunc(short.r.parties, isSound) && !s.alone(short.r, job, nil) &&
-		s.CanReplay(job) && s.hasPlace(short, q) && s.requestDraw(short.replays, q, short.r, job, nil)
+// replacesFailing has the referee take a recall, or a job that keeps being lost, whose draw could only fall on parties that fail
+// every job or keep losing this one. That would end in a replay anyway, and one staller would hold up all such jobs in turn.
+func (s *Scheduler) replacesFailing(short *shortfall, q *estimate.Queue, job *estimate.Job, checked *estimate.Attempt) bool {
+	if !job.Recalled && timeouts(job, func(*estimate.Attempt) bool { return true }) < lossesOfOneJob {
+		return false
+	}
+	isSound := func(c *contender) bool {
+		return !job.Bars(&c.Party.Party) && !c.Party.Failing() && timeouts(job, func(a *estimate.Attempt) bool { return a.Party == c.Name }) < lossesOfOneJob
+	}
+	return !job.Replayed && !slices.ContainsFunc(short.r.parties, isSound) && !s.alone(short.r, job, checked) &&
+		s.CanReplay(job) && s.hasPlace(short, q) && s.requestDraw(short.replays, q, short.r, job, checked)
 }
 
 func (short *shortfall) jobsForReferee() int {

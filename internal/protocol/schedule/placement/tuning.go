@@ -64,6 +64,8 @@ const (
 	// A batch waits for its sample once this many of those jobs are said to have failed
 	// and none has succeeded, but for no longer than this.
 	failuresToHold, longestHold = 3, 30 * time.Second
+	// A party that has lost this many runs of a job is not waited for again, if the referee can stand in.
+	lossesOfOneJob = 2
 	// One ranking serves until its draws have added about one run to this share of the slots.
 	drawsPerSlot = 1.0 / 8
 	// Parties in doubt start no jobs while the others hold this share of the weight that is online.
