@@ -76,6 +76,13 @@ The first job reads and sweeps 300 to 550 MB of code. The column physics took 3.
 LLVM's OpenMP copies the environment twice as it starts. Our first rule believed a return address anywhere on the stack, and so only once. But the library calls `strlen` itself, which leaves that address on top.
 It finds no withheld variable until its next call that is not for memory. Its own settings describe a machine, and are never withheld. Veros needed `--clean-env` for tqdm, which heeds one prefix, as numba does.
 
+## Random programs
+
+The metered build of `testdata/generates.c` now has three patterns. **No state differed in 22,000 programs,** of which only 2,000 ran after the last change to `fcos`. The aim is a million, which takes 15 hours of one core: each program needs 55 ms, mostly for stops.
+One batch of 500 ran out of time at the lowest priority, on a busy core. Its log did not say which, so we ran the four likeliest again. Those are the 2,000.
+
+We planted 17 mistakes, in each route that lifts a meter, in the trial, and in [the buffer for writes](buffered-writes.md). Two were missed until their tests were sharpened.
+
 ## An independent attempt to break it
 
 It ran 108 random programs under 32 hostile patterns each, and traps of four kinds with a forged count. No two runs differed, and the check refused 7. It found that a program which copies its read-only code and runs the copy crashes.
