@@ -23,8 +23,8 @@ What failed was each place where all requests stand in one line.
 | --- | --- |
 | Seven nodes | Room for 102,000 workers with one node dead. Only an array's length and four strings assumed five. |
 | A relay carries 512 KiB, and one that fails is put back | At a peak of 400,000 results, nodes had [sent 38,000 workers away](bugs/b4-fleet-1-a-late-relay-sent-every-worker-away.md). At the next two such peaks they sent none. |
-| [The judge's lock comes after the ledger's](bugs/b4-fleet-4-every-request-stood-behind-the-judge.md) | Before, a failover under load to a slow host ended 440,000 streams. The runs say what came after. |
-| Draws go by true time, and a full plan still draws | Checks were granted at 700 to 2,900 a second, and now at 4,500. In a test, ten plans grant 29,475 checks, against 16,384. |
+| [The judge's lock comes after the ledger's](bugs/b4-fleet-4-every-request-stood-behind-the-judge.md) | A failover under load had 99% back after 86 s, and over 400,000 dismissals. The next had 22.6 s, and none. Its new leader was on a less busy host. |
+| Draws go by true time, and a full plan still draws | Checks were granted at 700 to 2,900 a second, and now at 3,000 to 4,500. In a test, ten plans grant 29,475 checks, against 16,384. |
 | A plan compares at most 512 prefixes | That had taken 2.5 s of the scheduler's 12 s. It no longer shows. |
 | A prefix's last section in closed form | A new leader's first heartbeats took 4.7 s, and take 1.6 s. |
 | A node's milestone may be a pace old, and prefixes are no longer copied at each report | 6% and 4% of a node's profile. |
@@ -48,7 +48,8 @@ All but the first, the third and the last two together took the batch from 805 s
 
 ## What stands in the way
 
-- One thread plans and then waits for the log. A plan of 4,096 grants and 4,096 draws takes 0.9 s: a quarter for news, a quarter for the plan, and the rest to apply it. So 400,000 free slots take 90 s to fill.
+- One thread plans and then waits for the log. A plan of 4,096 grants and 4,096 draws takes 0.9 s: a quarter for news, a quarter for the plan, and the rest to apply it. So 400,000 free slots take 90 s or more to fill.
 - A new leader with 400,000 runs needs 6 s before its first plan, and 13 s at a peak. `status` waits for that, and takes 1 to 3 s while plans are full.
 - A node whose host steals over 40% of its time falls silent for seconds, and its workers leave it, as they should. With room for only 2% more, they have nowhere else to go. Such a node may also be elected.
+- A worker whose round trips have been slow waits up to 18 s and a pace for a silent node. That alone misses the target.
 - The bound on callers' memory allows a node about 65,000 streams. We could not try more than 17,000.
