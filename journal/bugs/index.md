@@ -564,6 +564,8 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [One lab's hanging programs stopped every other lab's new ones](security-8-hanging-programs.md)
 - [A cheat that was drawn for a recall again and again kept it open](sim-1-recall-kept-open.md)
 - [A node that was down during a drop never came back](storage-4-old-disk-never-sweeps.md)
+- [A staller was drawn for one job again and again](b4-draws-1-a-staller-was-drawn-for-one-job-again-and-again.md)
+- [On a busy leader every request stood in one line, and the whole fleet was sent away](b4-fleet-4-every-request-stood-behind-the-judge.md)
 
 ## One rule had two copies, or a path lacked it
 
@@ -752,6 +754,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [The jail's states could change under one format number](known-36-states-change-under-one-version.md)
 - [`measure/accept` failed on every workload that has a verdict](measure-1-accept-asks-a-stopped-cluster.md)
 - [`drill misfits` could not fill its fleet](b4-fleet-3-misfits-never-filled-its-fleet.md)
+- [`drill misfits` could not fill its fleet at its default size](b4-fleet-3-misfits-never-filled-its-fleet.md)
 
 ## Something had no bound
 
@@ -810,6 +813,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [Uploads filled the disks, and the nodes could not start again](storage-1-uploads-stop-the-nodes.md)
 - [A bucket larger than a node's disk could not be backed up](storage-5-backup-of-a-large-bucket.md)
 - [One late relay made every later one late](b4-fleet-1-a-late-relay-sent-every-worker-away.md)
+- [One late relay made every later one late, and nodes sent their workers away](b4-fleet-1-a-late-relay-sent-every-worker-away.md)
 
 ## A failure was dropped, or taken for something else
 
@@ -909,6 +913,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A write that was held up was applied again, and undid a later one](storage-3-late-write-undoes-a-later-one.md)
 - [A token could begin more uploads to the bucket than its limit allows](uploads-being-opened-escape-the-limit.md)
 - [A full node took 1,400 more workers](b4-fleet-2-a-full-node-took-more-workers.md)
+- [A full node took 1,400 more workers](b4-fleet-2-a-full-node-took-more-workers.md)
 
 ## An upgrade missed something
 
@@ -997,6 +1002,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [One forgotten `SAVE` and one restart convicted both honest workers](jail-6-forgotten-save.md)
 - [`fprem` was not pinned](jail-fprem-partial-remainders.md)
 - [`xrstor` did what the host's processor allowed](jail-xrstor-takes-the-hosts-parts.md)
+- [A jump to a meter's trap put undefined flags in a state](b4-jit-1-undefined-flags-at-a-meters-trap.md)
 
 ## Damaged bytes were believed
 
