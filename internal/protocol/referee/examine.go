@@ -148,10 +148,11 @@ func RunsProgram(q *pb.Question) bool {
 }
 
 // loadStates returns the bytes of the answer's states. It refuses an answer too
-// large to be honest, since that would have to go into the log as evidence.
+// large to be honest, since that would have to go into the log as evidence. Its pack is
+// measured by itself: a hearing puts another in its place, and an answer that has passed once must pass again.
 func (c Case) loadStates() ([][]byte, error) {
 	const maxAnswerBytes = trace.MaxStatementBytes + trace.MaxReruns*content.MaxInlineBytes
-	if proto.Size(c.Answer) > maxAnswerBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
+	if proto.Size(c.Answer)-proto.Size(&pb.Answer{Chunks: c.Answer.GetChunks()}) > maxAnswerBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
 		return nil, errors.New("the answer is too large")
 	}
 	for _, p := range []*pb.Content{c.Answer.Chunks, c.Answer.Output} {

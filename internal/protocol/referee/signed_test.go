@@ -2,6 +2,8 @@ package referee_test
 
 import (
 	"crypto/ed25519"
+	"sort"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -78,5 +80,25 @@ func TestNoAnswerIsKeptThatCouldNotBeExaminedLater(t *testing.T) {
 	sound.Answer.Statement[len(sound.Answer.Statement)/2]++
 	if f, err := referee.Receive(sound); err != nil || f.Ruling.GetKind() != pb.VerdictKind_VERDICT_KIND_BAD_PROOF {
 		t.Error("a bad proof waits for its state:", f, err)
+	}
+}
+
+// A liar pads its answer until it only just passes. The other side's pack, or that of the evidence, may take more bytes to name than its own.
+func TestAPaddedAnswerThatIsKeptCanBeJudgedAndVerified(t *testing.T) {
+	_, chunks := signRun(t, 1, 400, ledgertest.Player{}).withholding(t)
+	liar, _ := signRun(t, 2, 400, lieAt(200)).withholding(t)
+	refused := sort.Search(1<<20, func(n int) bool {
+		liar.Answer.Excuse = strings.Repeat("x", n)
+		_, err := referee.Receive(liar)
+		return err != nil
+	})
+	liar.Answer.Excuse = strings.Repeat("x", refused-1)
+	examiner := referee.By(ledgertest.Toy{})
+	f, _, err := examiner.OnChunks(chunks)(t.Context(), liar)
+	if err != nil || f.GetRuling().GetStep() != 200 {
+		t.Fatal(f, err)
+	}
+	if again, err := examiner.Reexamine(t.Context(), f.Ruling.Evidence, pack.MemoryDisk{}); err != nil || again.Step != 200 {
+		t.Error(again, err)
 	}
 }
