@@ -76,6 +76,9 @@ func (t *Tree) HidesWithheld() bool { return t.MayCopyVariables && t.recorder ==
 
 // EndPass follows each run of the trial.
 func (r *Recorder) EndPass() {
+	if r.awaitsLayout && !slices.Contains(r.touched, decoy) { // the next pass may show that the program had copied them all before it read these
+		r.touched = nil
+	}
 	r.onlyLoaded, r.awaitsLayout = len(r.touched) == 0 && !r.awaitsLayout, false
 	r.endPassOfPython()
 	if r.chooseBinding() {
