@@ -85,29 +85,6 @@ func TestLabsShareTheFleetByTheirWeightsAlone(t *testing.T) {
 	}
 }
 
-// A lab that comes later starts level with one that has been charged far too much, and must not then pay for the refund.
-// The lab whose lengths are a hundred times too high may lose some of its own share.
-func TestALabGainsNoShareByLengthsThatAreFarTooHigh(t *testing.T) {
-	t.Parallel()
-	const second = time.Second
-	iceLoad, seaLoad := labLoad{batches: 1, jobs: 300, run: 6 * second, declared: 10 * time.Minute}, labLoad{batches: 1, jobs: 600, run: 2 * second}
-	n := New(*seed)
-	n.weather.fair = true
-	n.AddTrusted(1)
-	n.AddMany(4, Machine{Slots: 2})
-	iceLoad.submit(n, "ice")
-	n.Until(time.Minute, func() bool { work, _ := iceLoad.workOf(n, "ice"); return work > 0 })
-	n.Pass(2 * second)
-	seaLoad.submit(n, "sea")
-	before, _ := iceLoad.workOf(n, "ice")
-	n.Pass(240 * second)
-	ice, _ := iceLoad.workOf(n, "ice")
-	sea, _ := seaLoad.workOf(n, "sea")
-	if share := float64(ice-before) / float64(ice-before+sea); share > 0.58 || share < 1.0/3 {
-		t.Errorf("ice had %.2f of the fleet", share)
-	}
-}
-
 func TestALabsPriorityOrdersItsOwnBatchesAndOvertakesNoOtherLab(t *testing.T) {
 	t.Parallel()
 	n := busyFleet()

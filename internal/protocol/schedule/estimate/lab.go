@@ -109,12 +109,10 @@ func (s *State) Charge(q *Queue, job *Job, overtakes bool) {
 }
 
 // chargeInFull follows the commitment of a job's first run. A lab gains nothing for long by a length that is far too short.
-// Nor does it by one that is far too long: a lab that came meanwhile has started level with that charge, so the refund has a floor.
 func (s *State) chargeInFull(a *Attempt) {
 	if a == a.Job.Attempts[0] && !a.Trusted && a.Id >= s.firstGrant {
-		lab, ran := a.Job.Queue.Lab, min(a.Run, s.Now-a.Began)
-		floor := min(lab.Service, s.Labs.virtual-s.wave(wavesOfCredit*ran))
-		lab.Service = max(floor, lab.Service+(float64(ran)*float64(a.Worker.Width(a.Job))-float64(a.expectedCost))/lab.Weight)
+		ran := min(a.Run, s.Now-a.Began)
+		a.Job.Queue.Lab.Service += (float64(ran)*float64(a.Worker.Width(a.Job)) - float64(a.expectedCost)) / a.Job.Queue.Lab.Weight
 	}
 }
 
