@@ -1,7 +1,7 @@
 # The drill of attacks counts some owed replays against its limit
 
 Ids: b2-flaky-56
-State: open
+State: fixed
 Found by: repeated runs of `drill attack` on an overloaded machine
 
 ## How it showed
@@ -16,11 +16,13 @@ The simulator counts those as owed. The drill cannot, since a job's story does n
 
 ## Fix
 
-None. The story would have to show lapsed draws, which changes the public schema.
+A job's story has `lapsed_parties`, and the drill counts a replay as owed if a hostile party is among them. A draw that an honest party lets lapse still counts against the limit.
+
+It had become common once [machines that keep dying](../crash-loops.md) got no work, since their party's draws then lapse: three runs of ten passed the limit, on busy cores. The extra replays were again of jobs with one root.
 
 ## Test
 
-None.
+The drill. Six runs of that attack then had 0.65 to 0.75%.
 
 ## Cost
 

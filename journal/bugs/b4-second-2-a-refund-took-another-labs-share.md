@@ -1,7 +1,7 @@
 # A refund took another lab's share
 
 Ids: b4-second-2
-State: fixed
+State: open
 Found by: an independent attempt to break [the shares](../lab-shares.md)
 
 ## How it showed
@@ -14,11 +14,11 @@ The second lab started level with the first, which had been charged the declared
 
 ## Fix
 
-A refund takes a lab at most two waves of its true runs behind the least served.
+In f7a087df, a refund takes a lab at most two waves of its true runs behind the least served. That was taken back: it can halve the lab's own share, and the long simulations had not been run with it.
 
 ## Test
 
-`TestALabGainsNoShareByLengthsThatAreFarTooHigh`, in `internal/testbed/sim`. It first asked for 0.5 to within 0.08, which the fix misses on the low side. It now asks for a third to 0.58.
+`TestALabGainsNoShareByLengthsThatAreFarTooHigh`, in that commit. It first asked for 0.5 to within 0.08, which the fix misses on the low side. It now asks for a third to 0.58.
 
 ## Cost
 

@@ -169,6 +169,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A repeated submission ignored the protection that it asked for](protocol-8-ignored-trusted-share.md)
 - [A stale cache that a job is given can seem newer than the lab's namelist](times-1-given-cache-seems-fresh.md)
 - [A member uses the lab's cache, if the trial asked for the same times and did not compare them](times-2-only-a-later-member-compares.md)
+- [`--clean-env` refused a model that had copied its variables](b4-variables-1-clean-env-refused-a-model-that-had-copied-its-variables.md)
 
 ## The jail answered otherwise than Linux or MPI
 
@@ -914,6 +915,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A token could begin more uploads to the bucket than its limit allows](uploads-being-opened-escape-the-limit.md)
 - [A full node took 1,400 more workers](b4-fleet-2-a-full-node-took-more-workers.md)
 - [A full node took 1,400 more workers](b4-fleet-2-a-full-node-took-more-workers.md)
+- [A padded answer failed the honest side's hearing](b4-second-1-a-padded-answer-failed-the-honest-hearing.md)
 
 ## An upgrade missed something
 
@@ -1071,3 +1073,4 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [`status` stopped its advice once every job had started](neglected-1-advice-stops-early.md)
 - [A node that crashed left a core file](replica-4-crash-left-a-core.md)
 - [On a busy leader every request stood in one line](b4-fleet-4-every-request-stood-behind-the-judge.md)
+- [A refund took another lab's share](b4-second-2-a-refund-took-another-labs-share.md)

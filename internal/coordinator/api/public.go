@@ -45,15 +45,18 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 	for _, a := range slices.Concat(job.EarlierAttempts, job.Attempts) {
 		attempts = append(attempts, publicAttempt(job.Spec, a))
 	}
-	var awaited []string
+	var awaited, lapsed []string
 	for _, d := range job.Draws {
 		if game.Owed(d) {
 			awaited = append(awaited, d.Party)
+		} else if d.Lapsed && d.Attempt == 0 {
+			lapsed = append(lapsed, d.Party)
 		}
 	}
 	return inWholeRun(&pb.Job{
 		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: slices.Concat(job.EarlierDisputes, job.Disputes),
-		Drawn: game.NeedsReplay(job), Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited, Cancelled: job.Cancelled,
+		Drawn: game.NeedsReplay(job), Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, Cancelled: job.Cancelled,
+		AwaitedParties: awaited, LapsedParties: lapsed,
 	})
 }
 

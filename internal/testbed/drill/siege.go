@@ -278,14 +278,15 @@ func (d *Damage) survey(ctx context.Context, r *rehearsal, b *promise.Batch) err
 }
 
 // owedReplays counts a job's finished replays, up to one, if a worker was late, gave no root, or was
-// refuted before any conviction, or if the job has an alarm, which waits for one.
+// refuted before any conviction, if a hostile party was drawn and never started, or if the job has an alarm, which waits for one.
 func owedReplays(job *pb.Job) int {
 	unheard := func(a *pb.Attempt) bool {
 		convicted := a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
 		return a.Owner != game.Referee && (a.Late || !convicted && (len(a.Root) == 0 || !bytes.Equal(a.Root, job.Result.GetRoot())) || convicted && a.Refuted != nil)
 	}
 	finished := func(a *pb.Attempt) bool { return a.Owner == game.Referee && len(a.Root) > 0 }
-	if (job.Alarm || slices.ContainsFunc(job.Attempts, unheard)) && slices.ContainsFunc(job.Attempts, finished) {
+	isHostile := func(party string) bool { return slices.Contains(hostileOwners, party) }
+	if (job.Alarm || slices.ContainsFunc(job.LapsedParties, isHostile) || slices.ContainsFunc(job.Attempts, unheard)) && slices.ContainsFunc(job.Attempts, finished) {
 		return 1
 	}
 	return 0

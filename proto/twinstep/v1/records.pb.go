@@ -1032,6 +1032,8 @@ type Job struct {
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The parties that were drawn to run it, and have yet to start.
 	AwaitedParties []string `protobuf:"bytes,100,rep,name=awaited_parties,json=awaitedParties,proto3" json:"awaited_parties,omitempty"`
+	// Those that did not start in time. Each still owes it a run, unless a trusted replay or a conviction has taken that run's place.
+	LapsedParties []string `protobuf:"bytes,101,rep,name=lapsed_parties,json=lapsedParties,proto3" json:"lapsed_parties,omitempty"`
 	// It was cancelled by itself. If it has no result yet, that comes when its turn does.
 	Cancelled bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// If it runs in legs: the one that the attempts, disputes, result and recall are of. All steps count from the start of the run.
@@ -1144,6 +1146,13 @@ func (x *Job) GetAlarm() bool {
 func (x *Job) GetAwaitedParties() []string {
 	if x != nil {
 		return x.AwaitedParties
+	}
+	return nil
+}
+
+func (x *Job) GetLapsedParties() []string {
+	if x != nil {
+		return x.LapsedParties
 	}
 	return nil
 }
@@ -2590,7 +2599,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12)\n" +
 	"\x0finterchangeable\x18\xf4\x03 \x03(\tR\x0finterchangeable\x12\"\n" +
 	"\fpaused_state\x18\xd8\x04 \x01(\fR\vpausedStateB\x0e\n" +
-	"\f_failed_step\"\xe1\x03\n" +
+	"\f_failed_step\"\x88\x04\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2602,7 +2611,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12'\n" +
-	"\x0fawaited_parties\x18d \x03(\tR\x0eawaitedParties\x12\x1d\n" +
+	"\x0fawaited_parties\x18d \x03(\tR\x0eawaitedParties\x12%\n" +
+	"\x0elapsed_parties\x18e \x03(\tR\rlapsedParties\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\x12#\n" +
 	"\x03leg\x18\xd8\x04 \x01(\v2\x10.twinstep.v1.LegR\x03leg\x12\x1c\n" +
 	"\tleg_steps\x18\xd9\x04 \x01(\x04R\blegSteps\"\xf8\x01\n" +
