@@ -394,7 +394,8 @@ func TestEachDamagedTraceFileSparesHalfOfTheStepsBeforeTheDamage(t *testing.T) {
 
 // Checkpoints are kept by the clock, so the runs that are cut short take a minute of it.
 func resumeFromTornOrRottenTraceFiles(t *testing.T) {
-	job, slow := bookJob(nil), trace.Honest(&slowBook{run: time.Minute})
+	job := bookJob(nil)
+	slow := trace.Honest(&slowBook{run: time.Minute, bytes: job.Task.Spec.Bundle.MemoryBytes})
 	job.Task.Spec.Bundle.StepMs = 5000
 	whole := commit(slow, job)
 	want := examineWith(book, whole.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))).Output

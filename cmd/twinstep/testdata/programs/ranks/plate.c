@@ -20,7 +20,7 @@ int main(int argc, char **argv) {
 	MPI_Cart_shift(comm, 0, 1, &north, &south), MPI_Cart_shift(comm, 1, 1, &west, &east);
 	MPI_Type_vector(N, 1, N + 2, MPI_DOUBLE, &column), MPI_Type_commit(&column);
 	if (rank == 1 && !strcmp(way, "abort")) MPI_Abort(comm, 7);
-	if (rank == 1 && !strcmp(way, "window")) MPI_Win_create(t, sizeof t, 1, MPI_INFO_NULL, comm, &(MPI_Win){0});
+	if (rank == 1 && !strcmp(way, "window")) MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, comm, &(void *){0}, &(MPI_Win){0});
 	for (int i = 0; i < N * N; i++) t[1 + i / N][1 + i % N] = atof(argv[1]) * ((i + rank) % 37);
 	for (int step = 0; step < atoi(argv[2]); step++) {
 		MPI_Irecv(&t[1][0], 1, column, west, 0, comm, r), MPI_Irecv(&t[1][N + 1], 1, column, east, 1, comm, r + 1);
