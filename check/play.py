@@ -13,6 +13,7 @@ import legs  # noqa: F401
 import lost  # noqa: F401
 import operations  # noqa: F401
 import overlaps  # noqa: F401
+import parts  # noqa: F401
 import pressures  # noqa: F401
 import ranks  # noqa: F401
 import relapses  # noqa: F401

@@ -18,7 +18,7 @@ from operations import is_refused, new_token, serves
 from record import Client
 from world import NotStaged, World, beside, busy, continuing, long_faults, ocean, sound_plume, staged, trial, until
 
-RELEASES = ("7d183a9", "f12b5150", "759394f8", "93e004dd")
+RELEASES = ("7d183a9", "f12b5150", "759394f8", "93e004dd", "810e1c4c")
 UNAPPLIED = "entries to apply"
 
 
