@@ -100,6 +100,8 @@ def amid_parts(w: World, blows: list[str]) -> None:
                 w.cut(victims[whom], others), time.sleep(12), w.cut(victims[whom], others, "del")
             else:
                 (w.kill if verb == "kill" else w.wipe)(*victims[whom]), w.start(*victims[whom])
+        if n == len(blows) - 1:
+            w.worker("bob")  # if both sides have lost their traces, only another party can be the witness
         named = until("", lambda: [line for line in w.read("verdicts") if line["batch"] == batch], 240, needed=False)
         took = [count() - start for count, start in zip(sent, before)]
         w.record.add("sent", blow=blow, honest=took[0], liar=took[1], too_late=late)
@@ -108,7 +110,6 @@ def amid_parts(w: World, blows: list[str]) -> None:
             w.expect("D231", f"each side sent less than a state: {took}", max(took) < 4 << 20, True)
         if not any(harm in earlier for earlier in blows[:n + 1] for harm in ("wipe honest", "wipe both")):
             w.expect("D232", f"suspicion of the honest side after: {blow}", [line["suspicion"] for line in w.read("workers") if line["name"] == "ada"], [0], [])
-    w.worker("bob")
     finish_with_every_form(w, 200, 120)
     expect_clean(w, "D232", "ada", "bob")
     w.expect("D41", "the status of a backup", w.call("backup", w.jobs.folder / "last.tar")["status"], 0)
