@@ -176,7 +176,7 @@ def quicker_holder(w: World, quick: str = "", harmed: bool = False) -> None:
 
 @trial(on_request=True, **{how: {"how": how} for how in ("calm", "rot", "delete", "leader", "gone", "thin_liar")})
 def one_side(w: World, how: str) -> None:
-    """A liar's state has reached the nodes, and the honest side's is on a thin link. Then the nodes' copies are damaged, the leader is wiped, or the liar goes."""
+    """A liar's first parts have reached the nodes, and the honest side is on a thin link. Then the nodes' copies are damaged, the leader is wiped, or the liar goes."""
     w.jobs.add_program("basin")
     ada, liar = w.worker("ada"), w.worker("liar", f"lie:rate=1,seed={w.seed},step=30")
     w.online()
@@ -186,10 +186,10 @@ def one_side(w: World, how: str) -> None:
     old = {path for node in w.nodes for path in large_files(node.data / "blobs", 0)}
 
     def copies() -> list[Path]:
-        return [path for node in w.nodes for path in large_files(node.data / "blobs", 1 << 20) if path not in old and len(path.name) == 64]
+        return [path for node in w.nodes for path in large_files(node.data / "blobs", 200_000) if path not in old and len(path.name) == 64]
 
     w.submit("night", [{**job(w, "basin", 60), "steps": 60}])
-    until("two nodes have a state", lambda: len({path.relative_to(w.folder).parts[1] for path in copies()}) > 1, 120)
+    until("two nodes have a part", lambda: len({path.relative_to(w.folder).parts[1] for path in copies()}) > 1, 120)
     if how in ("rot", "delete"):
         for path in copies():
             spoil(w, path, how)
@@ -197,7 +197,9 @@ def one_side(w: World, how: str) -> None:
         w.wipe(leader := w.cluster.leader()), w.start(leader)
     elif how == "gone":
         w.wipe(liar)
-    until("a verdict", lambda: w.read("verdicts"), 240, needed=False)
+    harmed_ms = time.time() * 1000
+    verdicts = until("a verdict", lambda: w.read("verdicts"), 240, needed=False)
+    staged("the fault came before the verdict", how in ("calm", "thin_liar") or all(line["issued_ms"] > harmed_ms for line in verdicts))
     w.record.add("sent", thin=counters[thin](), quick=counters[quick]())
     if how in ("calm", "thin_liar"):
         w.expect("D220", f"the thin side sent {counters[thin]()} bytes, which is less than half a state", counters[thin]() < 2 << 20, True)
