@@ -21,8 +21,11 @@ def faults(w: World) -> list[Line]:
     return [line for line in w.insist("verdicts", "--json")["lines"] if line["kind"] != "drift"]
 
 
-def finish_with_every_form(w: World, seconds: int, disputes: int) -> dict[tuple[str, str], int]:
-    """Verifies each verdict's evidence in every form that the cluster gives, and returns the sizes by verdict and form."""
+def finish_with_every_form(w: World, seconds: int, disputes: int, keeper: str = "ada") -> dict[tuple[str, str], int]:
+    """Verifies each verdict's evidence in every form that the cluster gives, and returns the sizes by verdict and form.
+
+    The keeper is a worker that has never lost its disk, and so has the program.
+    """
     w.finish(seconds, disputes)
     pin, path, sizes = w.insist("checkpoint", "--json")["lines"][0]["ca"], w.jobs.folder / "form.evidence", {}
     for verdict in faults(w):
@@ -32,7 +35,7 @@ def finish_with_every_form(w: World, seconds: int, disputes: int) -> dict[tuple[
                 w.expect("D235", f"a form that was refused: {reply['stderr'][-200:]}", form, "inputs", "nothing")
                 continue
             sizes[verdict["id"], form] = path.stat().st_size
-            data = ["--worker-data", w.folder / "disks" / "ada" / "data"] * (form == "nothing")
+            data = ["--worker-data", w.folder / "disks" / keeper / "data"] * (form == "nothing")
             w.call("verify", path, "--ca", pin, "--json", *data, offline=True, proof="evidence", verdict=verdict, limit=300)
         if verdict["kind"] == "retake":
             w.expect("D234", f"the evidence of a retake, {path.stat().st_size} bytes, is under 20 kB", path.stat().st_size < 20_000, True)
@@ -110,7 +113,7 @@ def amid_parts(w: World, blows: list[str]) -> None:
             w.expect("D231", f"each side sent less than a state: {took}", max(took) < 4 << 20, True)
         if not any(harm in earlier for earlier in blows[:n + 1] for harm in ("wipe honest", "wipe both")):
             w.expect("D232", f"suspicion of the honest side after: {blow}", [line["suspicion"] for line in w.read("workers") if line["name"] == "ada"], [0], [])
-    finish_with_every_form(w, 200, 120)
+    finish_with_every_form(w, 200, 120, keeper="bob")
     expect_clean(w, "D232", "ada", "bob")
     w.expect("D41", "the status of a backup", w.call("backup", w.jobs.folder / "last.tar")["status"], 0)
 
@@ -164,6 +167,7 @@ def overtaking(w: World, harmed: bool = False) -> None:
             else:
                 victims = w.nodes if blow == "nodes" else hit[:1]
                 (w.wipe if blow == "wipe" else w.kill)(*victims), w.start(*victims)
+                wiped.update(victim.name for victim in victims if blow == "wipe")
             stop.wait(3)
 
     def look(stop: Event) -> None:
@@ -171,6 +175,7 @@ def overtaking(w: World, harmed: bool = False) -> None:
             seen.update(worker.name for worker in aside())
 
     seen: set[str] = set()
+    wiped: set[str] = set()
     w.jobs.add_program("basin")
     workers = [w.worker(name) for name in ("ada", "bob")]
     workers += [w.worker("cheat", f"lie:rate=0.5,seed={w.seed}")] if harmed else []
@@ -192,7 +197,7 @@ def overtaking(w: World, harmed: bool = False) -> None:
         w.expect("D237", "attempts with no root, or of the referee", [a for a in all_attempts(w) if not a.get("root") or a["owner"] == "referee"], [])
         w.expect("D237", "suspects", [line["name"] for line in w.read("workers") if line["suspicion"]], [])
     expect_clean(w, "D237", "ada", "bob")
-    finish_with_every_form(w, 300, 120)
+    finish_with_every_form(w, 300, 120, keeper=min({"ada", "bob"} - wiped))
     w.expect("D237", "workers that still have a run set aside", [worker.name for worker in aside()], [])
 
 
