@@ -21,6 +21,11 @@ def faults(w: World) -> list[Line]:
     return [line for line in w.insist("verdicts", "--json")["lines"] if line["kind"] != "drift"]
 
 
+def restart(w: World, victims: list[Process], wiped: bool) -> None:
+    w.wipe(*victims) if wiped else w.kill(*victims)
+    w.start(*victims)
+
+
 def finish_with_every_form(w: World, seconds: int, disputes: int, keeper: str = "ada") -> dict[tuple[str, str], int]:
     """Verifies each verdict's evidence in every form that the cluster gives, and returns the sizes by verdict and form.
 
@@ -32,13 +37,13 @@ def finish_with_every_form(w: World, seconds: int, disputes: int, keeper: str = 
         for form in ("", "state", "inputs", "nothing") if verdict["kind"] == "wrong-step" else ("",):
             reply = w.call("evidence", verdict["id"], *["--carry", form] * bool(form), save=path)
             if reply["status"] != 0:
-                w.expect("D235", f"a form that was refused: {reply['stderr'][-200:]}", form, "inputs", "nothing")
+                w.expect("D238", f"a form that was refused: {reply['stderr'][-200:]}", form, "inputs", "nothing")
                 continue
             sizes[verdict["id"], form] = path.stat().st_size
             data = ["--worker-data", w.folder / "disks" / keeper / "data"] * (form == "nothing")
             w.call("verify", path, "--ca", pin, "--json", *data, offline=True, proof="evidence", verdict=verdict, limit=300)
         if verdict["kind"] == "retake":
-            w.expect("D234", f"the evidence of a retake, {path.stat().st_size} bytes, is under 20 kB", path.stat().st_size < 20_000, True)
+            w.expect("D237", f"the evidence of a retake, {path.stat().st_size} bytes, is under 20 kB", path.stat().st_size < 20_000, True)
     w.record.add("evidence-sizes", sizes=[[*key, size] for key, size in sizes.items()])
     return sizes
 
@@ -72,49 +77,59 @@ BLOWS = {"of_workers": ["calm", "kill honest", "wipe liar", "kill both", "pause 
 
 @trial(on_request=True, **{name: {"blows": blows} for name, blows in BLOWS.items()})
 def amid_parts(w: World, blows: list[str]) -> None:
-    """Both sides are on thin links. Each fault comes when they have sent over half a state between them.
-
-    The liar is reinstated for each, and then lies in the earlier jobs again. So later faults meet several disputes, some with the same parts.
-    """
+    """Both sides are on thin links. Each fault comes when they have sent over half a state between them. A third party then ends the job."""
     def parts() -> set[Path]:
         return {path for node in w.nodes for path in large_files(node.data / "blobs", 200_000) if len(path.name) == 64}
 
+    def join() -> None:
+        w.insist("owner", "add", "bob", "--slots", 1), w.start(bob)
+
     w.jobs.add_program("basin")
     ada, liar = w.worker("ada"), w.worker("liar", f"lie:rate=1,seed={w.seed},step=30")
+    bob = w.worker("bob")
     w.online()
     shape([ada, liar], "src", 250)
     sent = [count_bytes(f"ip saddr {worker.address}") for worker in (ada, liar)]
     for n, blow in enumerate(blows):
+        w.kill(bob), w.insist("owner", "add", "bob", "--slots", 0)
         w.call("workers", "reinstate", "liar/liar"), w.call("workers", "reinstate", "--owner", "liar")
         w.online()
         old, before = parts(), [count() for count in sent]
         w.submit(batch := f"b{n}", [basin(w)])
         until(f"parts have arrived, before: {blow}", lambda: parts() - old and sum(count() for count in sent) > sum(before) + 3_000_000, 150)
-        late, leader = any(line["batch"] == batch for line in faults(w)), w.cluster.leader()
+        leader = w.cluster.leader()
+        staged(f"there is no verdict yet, before: {blow}", not any(line["batch"] == batch for line in faults(w)))
         victims = {"honest": [ada], "liar": [liar], "both": [ada, liar], "nodes": w.nodes, "leader": [leader], "parts": []}
         for verb, whom in [each.split() for each in blow.split(", ") if each != "calm"]:
             if whom == "parts":
                 for path in parts() - old:
                     spoil(w, path, verb)
             elif verb == "pause":
-                w.pause(*victims[whom]), time.sleep(12), w.resume(*victims[whom])
+                w.pause(*victims[whom])
+                time.sleep(12)
+                w.resume(*victims[whom])
             elif verb == "cut":
                 others = [node for node in w.nodes if node not in victims[whom]]
-                w.cut(victims[whom], others), time.sleep(12), w.cut(victims[whom], others, "del")
+                w.cut(victims[whom], others)
+                time.sleep(12)
+                w.cut(victims[whom], others, "del")
             else:
-                (w.kill if verb == "kill" else w.wipe)(*victims[whom]), w.start(*victims[whom])
-        if n == len(blows) - 1:
-            w.worker("bob")  # if both sides have lost their traces, only another party can be the witness
+                restart(w, victims[whom], verb == "wipe")
+        if blow == "wipe both":  # only another party can be the witness
+            join()
         named = until("", lambda: [line for line in w.read("verdicts") if line["batch"] == batch], 240, needed=False)
         took = [count() - start for count, start in zip(sent, before)]
-        w.record.add("sent", blow=blow, honest=took[0], liar=took[1], too_late=late)
-        w.expect("D232", f"the verdicts after: {blow}", [[line["worker"], line["step"]] for line in named], [["liar", 30]])
+        w.record.add("sent", blow=blow, honest=took[0], liar=took[1])
+        w.expect("D235", f"the verdicts after: {blow}", [[line["worker"], line["step"]] for line in named], [["liar", 30]])
         if blow == "calm":
-            w.expect("D231", f"each side sent less than a state: {took}", max(took) < 4 << 20, True)
+            w.expect("D234", f"each side sent less than a state: {took}", max(took) < 4 << 20, True)
         if not any(harm in earlier for earlier in blows[:n + 1] for harm in ("wipe honest", "wipe both")):
-            w.expect("D232", f"suspicion of the honest side after: {blow}", [line["suspicion"] for line in w.read("workers") if line["name"] == "ada"], [0], [])
+            w.expect("D235", f"suspicion of the honest side after: {blow}", [line["suspicion"] for line in w.insist("workers", "--json")["lines"] if line["name"] == "ada"], [0])
+        if not bob.child:
+            join()
+        w.expect("D235", f"the status of `wait` after: {blow}", w.wait(batch, 240)["status"], 0)
     finish_with_every_form(w, 200, 120, keeper="bob")
-    expect_clean(w, "D232", "ada", "bob")
+    expect_clean(w, "D235", "ada", "bob")
     w.expect("D41", "the status of a backup", w.call("backup", w.jobs.folder / "last.tar")["status"], 0)
 
 
@@ -128,8 +143,8 @@ def large_evidence(w: World) -> None:
     sent = count_bytes(f"ip saddr {flipper.address}")
     w.submit("flipped", [job(w, "tide", 16, 30)])
     until("a verdict", lambda: faults(w), 200)
-    w.expect("D233", "the flipper's verdicts", [line["kind"] for line in faults(w)], ["retake"])
-    w.expect("D233", f"the flipper sent {sent()} bytes, which is under 1 MB", sent() < 10**6, True)
+    w.expect("D236", "the flipper's verdicts", [line["kind"] for line in faults(w)], ["retake"])
+    w.expect("D236", f"the flipper sent {sent()} bytes, which is under 1 MB", sent() < 10**6, True)
     w.worker("liar", f"lie:rate=1,seed={w.seed},step=3")
     w.online()
     w.submit("lied", [job(w, "tide", 16, 30)])
@@ -142,7 +157,7 @@ def large_evidence(w: World) -> None:
     for line in faults(w):
         if line["kind"] == "wrong-step":
             size = {form: sizes.get((line["id"], form), 10**12) for form in ("", "state", "inputs", "nothing")}
-            w.expect("D235", f"the forms are as small as is promised: {size}", size["nothing"] < 10**5 and size["inputs"] < 10**7 < size["state"] <= size[""] < 10**8, True)
+            w.expect("D238", f"the forms are as small as is promised: {size}", size["nothing"] < 10**5 and size["inputs"] < 10**7 < size["state"] <= size[""] < 10**8, True)
 
 
 @trial(on_request=True, calm={}, harmed={"harmed": True})
@@ -166,7 +181,7 @@ def overtaking(w: World, harmed: bool = False) -> None:
                 w.cut(hit[:1], w.nodes), stop.wait(10), w.cut(hit[:1], w.nodes, "del")
             else:
                 victims = w.nodes if blow == "nodes" else hit[:1]
-                (w.wipe if blow == "wipe" else w.kill)(*victims), w.start(*victims)
+                restart(w, victims, blow == "wipe")
                 wiped.update(victim.name for victim in victims if blow == "wipe")
             stop.wait(3)
 
@@ -186,19 +201,19 @@ def overtaking(w: World, harmed: bool = False) -> None:
     with beside(look, lambda stop: pardon(w, stop), *[harm] * harmed):
         for n in range(8 if harmed else 2):
             running = {a["attempt"] for a in all_attempts(w) if a["state"] == "running"}
-            w.submit(f"small{n}", [basin(w, 600) for _ in range(2)], *[["--run-time", "2s"], ["--priority", 2]][n % 2])
+            w.submit(f"small{n}", [basin(w, 600) for _ in range(2)], *[["--run-time", "2s"], ["--priority", "2"]][n % 2])
             w.take(f"small{n}", 60)
             if not harmed and n == 0:
                 still = {a["attempt"] for a in all_attempts(w) if a["state"] == "running"}
-                w.expect("D236", "the small batch ended before the long runs that it met", [w.status("small0").get("accepted"), bool(running & still)], [2, True])
+                w.expect("D231", "the small batch ended before the long runs that it met", [w.status("small0").get("accepted"), bool(running & still)], [2, True])
     staged("a run was set aside", seen)
     w.wait("long", 600)
     if not harmed:
-        w.expect("D237", "attempts with no root, or of the referee", [a for a in all_attempts(w) if not a.get("root") or a["owner"] == "referee"], [])
-        w.expect("D237", "suspects", [line["name"] for line in w.read("workers") if line["suspicion"]], [])
-    expect_clean(w, "D237", "ada", "bob")
+        w.expect("D231", "attempts with no root, or of the referee", [a for a in all_attempts(w) if not a.get("root") or a["owner"] == "referee"], [])
+        w.expect("D231", "suspects", [line["name"] for line in w.read("workers") if line["suspicion"]], [])
+    expect_clean(w, "D231", "ada", "bob")
     finish_with_every_form(w, 300, 120, keeper=min({"ada", "bob"} - wiped))
-    w.expect("D237", "workers that still have a run set aside", [worker.name for worker in aside()], [])
+    w.expect("D231", "workers that still have a run set aside", [worker.name for worker in aside()], [])
 
 
 @trial(on_request=True)
@@ -214,7 +229,7 @@ def shares(w: World) -> None:
         before = accepted()
         until("160 more jobs are accepted", lambda: (accepted() - before).total() >= 160, 200)
         more = accepted() - before
-        w.expect("D238", f"{when}, the lab with 3 of 4 parts got 65 to 85%: {dict(more)}", 0.65 <= more["sea"] / more.total() <= 0.85, True)
+        w.expect("D232", f"{when}, the lab with 3 of 4 parts got 65 to 85%: {dict(more)}", 0.65 <= more["sea"] / more.total() <= 0.85, True)
 
     tokens = {lab: {"TWINSTEP_TOKEN": new_token(w, lab, "--role", "submitter", "--lab", lab)[0]} for lab in ("sea", "ice")}
     w.insist("lab", "set", "sea", "--weight", 3)

@@ -7,7 +7,7 @@ cd "$(dirname "$(realpath "$0")")/.."
 mkdir -p "$dir"
 source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
-for commit in 50c21cc 7d183a9 f12b5150 759394f8 93e004dd 88c8937c; do
+for commit in 50c21cc 7d183a9 f12b5150 759394f8 93e004dd 88c8937c 810e1c4c; do
 	[ ! -x "$dir/twinstep-$commit" ] || continue
 	git archive --prefix "$commit/" "$commit" | tar -x -C "$source"
 	go build -C "$source/$commit" -o "$dir/twinstep-$commit" ./cmd/twinstep
