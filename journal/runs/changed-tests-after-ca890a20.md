@@ -1,9 +1,9 @@
 # The tests and promises that changed after ca890a20
 
-A reviewer who wrote none of them read the changes up to 9a386d86. That covers each line that was removed or changed in tests, `check`, `measure`, `.ci`, the testbed and the planted bugs, and each change in `docs`.
+A reviewer who wrote none of them read the changes up to 164746fb. That covers each line that was removed or changed in tests, `check`, `measure`, `.ci`, the testbed and the planted bugs, and each change in `docs`.
 A script set aside the lines that differ only by a rename, such as `ledger.Referee` to `game.Referee`. Tests that were only added were not reviewed.
 
-**No limit or seed of a test that ca890a20 had was loosened.** One scenario was emptied by a change in the product, and is mended. Three promises are a little weaker.
+**No limit or seed of a test that ca890a20 had was changed.** One drill has a new excuse. One scenario was emptied by a change in the product, and is mended. Three promises are a little weaker.
 
 ## Not as strict
 
@@ -11,6 +11,8 @@ A script set aside the lines that differ only by a rename, such as `ledger.Refer
 | --- | --- |
 | 1ca9cea8 made parts smaller than the 1 MiB that `one_side_rot`, `_delete`, `_leader` and `_gone` wait for. | Everything: they passed, but their fault came after the verdict. They now wait for the first part, and cannot tell if the verdict came first. Nobody else has read that mend. |
 | `TestOurMPIKeepsNoRankWaiting`, itself new, went from three threads in a random order to one thread in order. | That schedule, for four cases. On 5f90fad5 all five passed with the old values too, and the new case then took 84 s. 4a84aa83 gave them slices of the usual length, which is stricter. |
+| `drill attack` counts a job's replay as owed if a hostile party was drawn and never started (164746fb). | The rules do require that replay, and an honest party's lapse still counts. But it is excused also if a conviction has already taken that run's place. |
+| 010c705a took back a fix for labs' shares, with its new test. | D232 is known to break if a lab declares lengths that are far too high. |
 | The auditor takes a `retake` from any lazy cheat in a leg (aa058324). | The reason covers only a leg that ends at the cheat's step. The worker and the step are still checked. |
 | The checkers take `retake` or `wrong-step` for a flip, and so does the test of real programs. | They would not notice if retakes stopped. The referee's tests, two scripts and `large_evidence` want exactly `retake`. |
 
@@ -44,7 +46,7 @@ No row of `check/PROMISES.md` was weakened.
 | `fcos` in generated code is not pinned before the byte `d0`. | D59 | **Weaker,** by one byte that no compiler puts there. At first it was pinned only before an instruction of the x87. `fcos; ret` then gave the host's bits, with no warning, though the checking run refused it. 725c88b2 mended that, and the same program is pinned again. |
 | A step function's liar that names a false, large state gets no verdict. Only [the journal](../one-state.md#what-is-worse) says so. | B6 | **Weaker.** It got `bad-proof`. It could always get the same by silence. |
 | Evidence may leave out its state, and may then fail to verify. | D12 | For a while that was the default, which was weaker. Since 5f90fad5 the lab must ask for it. |
-| A worker that stays online gets only 30 s for a question that needs no state. | B12, D122 | A shorter wait. No honest worker met it in [the check](promises-on-9b5cb0d3.md), but no link there was as thin as 16 KiB/s. |
+| A worker that stays online gets only 30 s for a question that needs no state. | B12, D122 | A shorter wait. No honest worker met it in [the check](promises-on-164746fb.md), but no link there was as thin as 16 KiB/s. |
 | Both sides send parts, where only the quicker one sent the state. | D220 | As strict. The thin side still sends under half a state. |
 | A lab's priority no longer goes ahead of other labs, and a flip's verdict is no longer `wrong-step`. | | Scripts that follow 810e1c4c can notice both. The changelog says so. |
 | A job that passes its limit on disk loses up to 8 KiB more of its output. Only [the journal](../buffered-writes.md) says so. | | It fails either way. |
