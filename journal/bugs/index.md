@@ -983,6 +983,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [Five seconds of a wrong clock let a drop shield wrong outputs](operator3-10-clock-leap-and-a-drop.md)
 - [An invitation that was closed while the clock was ahead admitted volunteers again](operator3-21-invitation-closed-by-a-fast-clock.md)
 - [Long runs or a wrong clock kept a liar's results from being recalled](protocol-4-recalls-and-clocks.md)
+- [A pause in the timing of a very short run put its deadline far off](b4-draws-2-a-pause-in-the-timing-put-off-a-deadline.md)
 
 ## A program could hide a difference between runs
 
