@@ -75,3 +75,13 @@ The steps with timeouts alone end after about 1,280 s. The commands' tests and s
 
 A run on cores that other work filled showed [a fault of the game](bugs/b3-react-1-a-convicts-party-was-drawn-beside-its-dispute.md) and two races in tests. But it took over 1,600 s for the steps with timeouts alone, and three tests waited two minutes in vain. They passed when the cores were free.
 One of them, whose command packs all libraries of cdo, failed so again with nothing beside the gate. It takes 138 s in its lane, and 36 s with a few cores, so it has a step of its own. We did not measure whether it has become slower.
+
+## On a host that steals
+
+On 9b5cb0d3 the gate took over 50 minutes, while the host stole up to half of the machine's time. It found three real faults, and each had got past its author:
+[a refusal under `--clean-env`](bugs/b4-variables-1-clean-env-refused-a-model-that-had-copied-its-variables.md), and two tests that had not followed a change. Those two run only in the gate, since a plain `go test` skips long and thorough ones.
+It also made [an old miscount in a drill](bugs/b2-flaky-56-attack-drill-cannot-see-a-lapsed-draw.md) show.
+
+The other failures were waits that ran out, and each passed when it was run again with less beside it. They were four of the commands' tests, one script of a fixed bug, NumPy among the real programs, and four planted bugs, whose searches have ten minutes of the clock at idle priority.
+`native` failed twice, because its drifting worker passed a later admission test. We guess that a slow node had set tests of one step. It passed six times in six afterwards. `endless_flip` [was stopped](bugs/b4-draws-2-a-pause-in-the-timing-put-off-a-deadline.md).
+**No whole run has passed on the commits after ca890a20.** Two others were begun, and stopped because they only starved the rest.
