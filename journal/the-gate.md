@@ -85,3 +85,6 @@ It also made [an old miscount in a drill](bugs/b2-flaky-56-attack-drill-cannot-s
 The other failures were waits that ran out, and each passed when it was run again with less beside it. They were four of the commands' tests, one script of a fixed bug, NumPy among the real programs, and four planted bugs, whose searches have ten minutes of the clock at idle priority.
 `native` failed twice, because its drifting worker passed a later admission test. We guess that a slow node had set tests of one step. It passed six times in six afterwards. `endless_flip` [was stopped](bugs/b4-draws-2-a-pause-in-the-timing-put-off-a-deadline.md).
 **No whole run has passed on the commits after ca890a20.** Two others were begun, and stopped because they only starved the rest.
+
+Some steps were then run on 41a3b70d, with a third of the time still stolen. The scripts and `drill attack` passed. GROMACS, cdo and `exec_as_mpirun` ran out of time, and passed by themselves.
+`TestAfterALostMajorityWorkersWaitForTheRevocationsInTheBucket` failed once, by a race that is not mended: the revoked worker is rightly refused and exits, and the test takes that for a failure if the other has yet to connect.
