@@ -13,14 +13,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/known"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 )
 
 const (
 	project       = "../.."
-	scriptTimeout = 8 * time.Minute
+	scriptTimeout = 2 * local.Patience // so that a wait inside the script ends first, and says what it was for
 	sawItsBug     = "the script saw its bug"
 )
 

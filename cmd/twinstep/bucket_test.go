@@ -19,6 +19,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -243,7 +244,7 @@ func TestANodeThatHadABucketDoesNotStartWithoutOne(t *testing.T) {
 	}))
 	node.Kill()
 	s.must(s.Reconfigure(node, func(c *config.Config) { c.Bucket = nil }))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), local.Patience)
 	defer cancel()
 	start := exec.CommandContext(ctx, "twinstep", "coordinator", "--config", filepath.Join("config", "node-1.conf"), "--data", node.Disk())
 	start.Dir = s.dir

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
@@ -96,7 +97,7 @@ func TestAKilledDemoTakesItsProcessesWithIt(t *testing.T) {
 	dir := t.TempDir()
 	signalDemo(t, dir, syscall.SIGKILL)
 	for began := time.Now(); len(processesIn(dir)) > 0; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > scriptTimeout {
+		if time.Since(began) > local.Patience {
 			t.Fatalf("still running: %q", processesIn(dir))
 		}
 	}

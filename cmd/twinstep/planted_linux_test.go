@@ -89,7 +89,7 @@ func TestABugInTheJailsCodeEndsOneJobAndNoProcess(t *testing.T) {
 	}
 	_, err = lab.Submit(t.Context(), "night", jobs, nil)
 	s.must(err)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*scriptTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), local.Patience)
 	defer cancel()
 	if _, err = lab.Wait(ctx, "night"); err != nil {
 		t.Fatalf("%v: %s", err, s.twinstep("status", "night"))

@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
@@ -75,7 +74,7 @@ func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
 
 func TestANodeThatWaitsForOthersIsLiveButNotReady(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), local.Patience)
 	r := &rig{t: t, ctx: ctx, dir: t.TempDir()}
 	t.Cleanup(func() { cancel(); r.running.Wait() })
 	must(0, config.Init(r.dir, must(local.FreeAddresses(3))))

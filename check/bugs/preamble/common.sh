@@ -27,7 +27,9 @@ bug() { echo "BUG: $*"; exit 1; }
 fine() { echo "OK: $*"; exit 0; }
 unsure() { [ ! -f "$scratch/log" ] || cat "$scratch/log"; echo "COULD NOT TELL: $*"; exit 2; }
 
-# within SECONDS COMMAND... repeats the command until it succeeds.
+patience=900 # seconds for anything that must happen, as in internal/testbed/local/patience.go
+
+# within SECONDS COMMAND... repeats the command until it succeeds. The seconds are $patience, unless they are part of what is tested.
 within() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.3; done; }
 
 # enter_lab goes to an empty folder, as a user with an empty home.

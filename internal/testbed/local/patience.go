@@ -12,13 +12,7 @@ func WithRaceDetector() bool {
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-// Patience returns how long this binary waits before it takes something for hung, if an ordinary one waits for usual.
-func Patience(usual time.Duration) time.Duration {
-	const raceSlowdown = 3
-	if WithRaceDetector() {
-		return raceSlowdown * usual
-	}
-	return usual
-}
-
-var maxWait = Patience(2 * time.Minute)
+// Patience is how long a test waits for something that must happen, before it takes it for hung. It is no guess of how long the thing
+// takes: a busy host has made ten seconds last over two minutes. A limit that checks a promise about time is the test's own.
+// The tests in Python, JavaScript and the shell have the same figure under the same name.
+const Patience = 15 * time.Minute
