@@ -13,7 +13,7 @@ import (
 func manual(t *testing.T) map[string]string {
 	t.Helper()
 	pages := map[string]string{}
-	for _, pattern := range []string{"*.md", "docs/*.md", "measure/*.md", "measure/*/*.md", "python/*.md", "deploy/*/*.md", "check/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/internals/*.md", "measure/*.md", "measure/*/*.md", "python/*.md", "deploy/*/*.md", "check/README.md"} {
 		paths, _ := filepath.Glob(pattern)
 		for _, path := range paths {
 			pages[path] = read(t, path)

@@ -32,7 +32,7 @@ Two more roads to false blame turned up while this was written:
 Three programs with late hidden state (a count of calls, a saved tendency, a sum used every hundredth step) each got an honest
 worker blamed before, and none does now. For `libm` no test on the referee's machine can help, so the referee reads the library's
 imports, and rules drift if any is inexact. The price is that a cheat on such a build is benched and not convicted. What remains
-is in the [threat model](../docs/disputes.md#programs-that-do-not-repeat-themselves).
+is in the [threat model](../docs/internals/disputes.md#programs-that-do-not-repeat-themselves).
 
 ## The present rule: a job keeps only the builds that every node can run
 

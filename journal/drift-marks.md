@@ -11,7 +11,7 @@ f12b5150, where 7d183a9 took 1.06 to 1.08. The coordinators ran 21 to 28% of the
 
 ## The rule
 
-[Recalls, alarms and drift](../docs/recalls.md#drift) has it in full, and the code is `internal/protocol/trust/drift.go`.
+[Recalls, alarms and drift](../docs/internals/recalls.md#drift) has it in full, and the code is `internal/protocol/trust/drift.go`.
 
 - A drift after the first stretch marks for good, as before. It shows that this machine can drift where nobody looks.
 - A drift in the first stretch adds 16 to a count, and each accepted result takes one off. The worker is marked while the count is above 0, or above 12 in a long run.

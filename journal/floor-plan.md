@@ -4,7 +4,7 @@
 protocol good and the way into it hard. "Machine" meant a worker, a running program and Raft's state machine.
 
 **Decision.** Eight folders: `protocol`, `coordinator`, `worker`, `sandbox`, `storage`, `network`, `notify` and `testbed`. The
-[glossary](../docs/glossary.md) gives each term one meaning, and `imports_test.go` checks the direction of imports.
+[glossary](../docs/internals/glossary.md) gives each term one meaning, and `imports_test.go` checks the direction of imports.
 
 Three imports pointed the wrong way, and each needed a package to be split:
 

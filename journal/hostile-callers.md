@@ -1,6 +1,6 @@
 # Bounding what a hostile caller can cost
 
-We read the first version as a hostile caller would. The [threat model](../docs/threat-model.md) has the present bounds. The rows on leases and races describe rules that
+We read the first version as a hostile caller would. The [threat model](../docs/internals/threat-model.md) has the present bounds. The rows on leases and races describe rules that
 [one deadline](deadlines.md) has replaced. The figures were taken on a very busy machine.
 
 ## Bounds for each caller

@@ -68,4 +68,4 @@ Each decoder was fuzzed for 10 minutes: system calls and saved tables (10.0 mill
 
 [An independent review](runs/jail-review.md) then found two ways in which the jail changed an honest model's output.
 
-The [threat model](../docs/jail.md) says what is left open.
+The [threat model](../docs/internals/jail.md) says what is left open.

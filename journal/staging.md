@@ -8,7 +8,7 @@ A shared input also counted against the disk once for each attempt: with 500 MB 
 
 ## The design
 
-[docs/staging.md](../docs/staging.md) has the rules. The ledger records what a batch's jobs share, and when its first job started. All else is soft state:
+[docs/internals/staging.md](../docs/internals/staging.md) has the rules. The ledger records what a batch's jobs share, and when its first job started. All else is soft state:
 each node gives turns to its own workers, and a worker's reports say what it has staged and how many bytes it has moved.
 With a cache or a bucket no node sees those bytes, so all of that is a claim. A claim reaches the draw only through the ranking, which the colluders are assumed to write anyway.
 

@@ -10,7 +10,7 @@ To limit the harm, a suspension for a native step function held only in one lab,
 ## The rule
 
 Only a verdict for a wrong step in that very attempt suspends, and it does so in every lab. Otherwise the owner is **doubted** until the operator decides
-([what that means](../docs/recalls.md#wrong-results)). Suspension in one lab and the count of accidents are gone. An upgrade makes owners that one lab had suspended doubted.
+([what that means](../docs/internals/recalls.md#wrong-results)). Suspension in one lab and the count of accidents are gone. An upgrade makes owners that one lab had suspended doubted.
 
 An attack on paper showed that our first draft let doubt run out with the party's 2,500 results. Colluders could have worked it off, and a held result whose inputs were dropped would have been released.
 So only the operator ends it now, and it takes the trust from all of the owner's machines.

@@ -6,7 +6,7 @@ Found by: an independent test of hints, drift and the log under disk faults, on 
 
 ## How it showed, and its cause
 
-Kind: hang, in plain use. Promises: P86, and docs/small-batches.md ("deleted when it ends").
+Kind: hang, in plain use. Promises: P86, and docs/internals/small-batches.md ("deleted when it ends").
 Trigger: small batches on workers with two slots, and no bucket. Each job leaves three copies of its memory on the node. Five jobs of 48 MB, with one line of output each, fill a disk of 1 GB to its reserve. An input of 100 MB then gets 507, and `cluster status` says that it cannot store large outputs. A fleet may write three times 256 GiB for one batch.
 Cause: `dropHints` (internal/protocol/ledger/hints.go) only releases the blob. It stays for `OrphanAge`, two hours, and `makeRoom` (internal/storage/blob/room.go:92) evicts only loose uploads. `wantsHints` (schedule/hurry.go) does not ask what room the nodes have.
 Repeats: 3 of 3. With one slot there are no hints, and the job runs.

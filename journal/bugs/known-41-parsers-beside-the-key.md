@@ -14,7 +14,7 @@ Neither can happen without another bug, and none is known. The parsers (`protoco
 could give a wrong finding or a panic, but cannot read the key. A child could give the same wrong finding, so moving them there would only contain a panic.
 `FuzzCheckOutput` and `FuzzAPackGivesOnlyTrueChunks` ran for another 40 s each, and found nothing.
 
-The child is the referee of its program, so whoever controls it controls those findings. No confinement can change that. [The threat model](../../docs/jail.md#the-confined-child) says both.
+The child is the referee of its program, so whoever controls it controls those findings. No confinement can change that. [The threat model](../../docs/internals/jail.md#the-confined-child) says both.
 
 ## Attempt to break it
 

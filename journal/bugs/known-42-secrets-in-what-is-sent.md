@@ -11,7 +11,7 @@ Found by: the review of 7d183a9, in its reading of the known limits
 | Workers get checksums of the names in the folder and in `/tmp`. | They let a job fail when it asks for a file that the lab has and did not send. Without them it would go on as if there were none, and give a wrong answer. They show no content. |
 | The run outside the jail can read all files, and use the network. | It is the lab's own command on the lab's own machine, and is there to show what that command does unconfined. With its reads confined it would miss the differences that it is meant to find. `--jail-only` leaves it out. |
 
-[The threat model](../../docs/jail.md#a-trial-on-the-labs-machine) states the last three. They were judged by reading.
+[The threat model](../../docs/internals/jail.md#a-trial-on-the-labs-machine) states the last three. They were judged by reading.
 
 ## Attempt to break it
 

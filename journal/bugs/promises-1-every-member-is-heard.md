@@ -16,7 +16,7 @@ A worker counted as one of the pair only while it was in time. But an honest mac
 
 ## Fix
 
-[Every member is heard](../../docs/protocol.md#every-member-is-heard). The debt is the worker's, under one key, and begins with its grant, even for a first attempt that is lost alone. That goes beyond a prototype, in which any machine of the owner could pay, and a suspension released it. A drawn party owes too, and so does a worker whose root was refuted with no fault, since it may have drifted. A recall follows the same rule, so a missed draw there is no second chance.
+[Every member is heard](../../docs/internals/protocol.md#every-member-is-heard). The debt is the worker's, under one key, and begins with its grant, even for a first attempt that is lost alone. That goes beyond a prototype, in which any machine of the owner could pay, and a suspension released it. A drawn party owes too, and so does a worker whose root was refuted with no fault, since it may have drifted. A recall follows the same rule, so a missed draw there is no second chance.
 
 The leader charges a replay to the owner that lost the run, and never for a draw that lapsed. While the trusted workers are behind, an owner with more such replays than results starts no job and ranks last.
 

@@ -70,7 +70,7 @@ merely short of CPU, and ended those jobs. Since 71a5f06 the drill of 6,000 pass
 **Those 8 were the drill's fault, and no lack of liveness.** The number gave it away: the leader goes round at most 8 obstacles at a
 time. The drill had raised the patience for an answer to an hour, so that it could hold answers back. But an answer is *late* after a
 thirtieth of the patience, which was 2 minutes, and holding 60,000 on 7 cores took longer. So the leader bypassed 8 disputes, as
-[it should](../../docs/protocol.md). Their jobs then wanted a trusted replay instead of a third run, and the pools were drained. Size had
+[it should](../../docs/internals/protocol.md). Their jobs then wanted a trusted replay instead of a third run, and the pools were drained. Size had
 nothing to do with it, only time. Each of these ran once, with 200 disputes and a pause of 135 s once they were held:
 
 | patience | pools | result |

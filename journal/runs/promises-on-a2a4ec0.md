@@ -30,7 +30,7 @@ Every rule of `check.py` held in the last two rows. `upgrade_f12b5150_restored` 
 | rows | what the runs show |
 | --- | --- |
 | B1, B15, B16, D79 | **Broken.** In the first day after `init`, empty machines confirm a write although the workers call within a second. That user's milestone then stops the right disks too. The threat model now says that they do not wait. |
-| B1, B15, B16, D1, D39, D55 | **Broken,** on 13b4c84. With no bucket and no worker, old images served the old state and a revoked token, as [the threat model](../../docs/threat-model.md) says. A bucket lacks the last 5 s of other writes, which the kit no longer stages. |
+| B1, B15, B16, D1, D39, D55 | **Broken,** on 13b4c84. With no bucket and no worker, old images served the old state and a revoked token, as [the threat model](../../docs/internals/threat-model.md) says. A bucket lacks the last 5 s of other writes, which the kit no longer stages. |
 | B6, D9 | **Broken by an upgrade.** Of 128 wrong results that the releases had accepted, 78 never got an alarm. Each of those was blocked, `wait` exited 3, and `retry` put it right. But `results --out` still saves it, and exits 3. A dispute that was open gets no verdict. |
 | B6 | **Broken,** as before: a lie that is found after acceptance, or whose liar is silent or rolled back, gets no verdict. |
 | B2, B7 | **Broken,** as before, by colluders, and by two machines that drift alike where no delivery looks. The rules of B14, D5 and D27 complain beside it. |

@@ -24,7 +24,7 @@ Four of these have one cause. Colluders can get a spare attempt at a job for alm
 | 3 | **Probing the trusted share.** The job was picked or not at its second commitment. Colluders make the first two with throwaway roots. If the job then gets another run, it was not picked. | With `--trusted-share 0.5`, 0 of 37 lies were picked. | Each root is picked or not when it is committed for the second time. |
 | 4 | **Both-wrong over the checker.** A late first run and the liar are wrong at the same step. | The job ended both-wrong, although the honest party that was drawn had committed the true root. | If either side was late, any other attempt that stands or runs prevents that outcome. |
 | 5 | **Using up a job's attempts after its trusted replay.** Two parties commit the same wrong root again and again. | A root that a replay overrules did not count as a failure until the job was accepted. So they kept their rank, an honest party that had failed earlier stayed last, and the job was given up after 64 attempts. | Such a root counts as a failure at once. |
-| 6 | **Lying just before a batch stops,** at its deadline or by `cancel`. | The honest check was called off, so the lost gamble exposed nobody. The gamble that was won stayed accepted, with no recall. | **Not fixed.** [The threat model](../../docs/threat-model.md#two-parties-who-collude) now states it. |
+| 6 | **Lying just before a batch stops,** at its deadline or by `cancel`. | The honest check was called off, so the lost gamble exposed nobody. The gamble that was won stayed accepted, with no recall. | **Not fixed.** [The threat model](../../docs/internals/threat-model.md#two-parties-who-collude) now states it. |
 
 The first attack works only on step functions, since an executable cannot drift. It needs two forged fingerprints, which the threat model allows. The test uses fingerprints of one byte,
 so that a short search finds them. No fingerprint of four bytes was forged.

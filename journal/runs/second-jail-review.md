@@ -31,7 +31,7 @@ always fails gets ignored. So it reports them.
 
 Three things differ according to whether the program has changed twins: the ID bit of the flags, a value that it has loaded into `%ds`, and what
 `fnstenv` stores if it is hidden inside another instruction. A hostile submitter can use them to make honest machines differ. It already had
-other ways, and [the threat model](../../docs/jail.md) says so. Old code that flips the ID bit to look for `cpuid` could meet the first by accident, if the change fell between those few instructions.
+other ways, and [the threat model](../../docs/internals/jail.md) says so. Old code that flips the ID bit to look for `cpuid` could meet the first by accident, if the change fell between those few instructions.
 
 ## What held
 

@@ -11,7 +11,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A Phase is where a job is in its life. docs/protocol.md draws them.
+// A Phase is where a job is in its life. docs/internals/protocol.md draws them.
 type Phase uint8
 
 const (

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheManualDrawsThePhasesThatTheCodeHas(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/protocol.md")
+	page, err := os.ReadFile("../../../docs/internals/protocol.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // The other tests bring a shorter timeout of their own. This one holds what a
-// cluster gets by default to the times in docs/protocol.md.
+// cluster gets by default to the times in docs/internals/protocol.md.
 func TestAClusterWaitsAsLongAsTheProtocolSays(t *testing.T) {
 	s, question, run := owing(t)
 	s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})

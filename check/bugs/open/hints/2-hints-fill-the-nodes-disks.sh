@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/small-batches.md: hints "are deleted when [the check] ends". P86, P5.
+# docs/internals/small-batches.md: hints "are deleted when [the check] ends". P86, P5.
 # A node has 1 GB of disk. A lab runs small batches of a model with 48 MB of memory and one line of output.
 # It then submits a job with an input of 450 MB. CONTROL=1: the workers have one slot each, so no hints are given.
 here=$(dirname "$(realpath "$0")"); . "$here/kit/cluster.sh"

@@ -24,7 +24,7 @@ func AddBatchFlags(flags *pflag.FlagSet) func() (*pb.BatchOptions, error) {
 	flags.DurationVar(&deadline, "deadline", 0, "end the jobs that are left after this long as unresolved")
 	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of your lab's batches with a lower `NUMBER`")
 	// Gains a check on two colluders who hold both attempts. By calculation, at 0.01 a hundred wrong results all escape with a chance of 37%,
-	// and at 1 none does (docs/threat-model.md); that was not measured. It is off because each such job costs a third run, on the lab's own
+	// and at 1 none does (docs/internals/threat-model.md); that was not measured. It is off because each such job costs a third run, on the lab's own
 	// machines. Turn it on if owners may collude. It has no journal entry of its own; journal/draw.md has what protects a batch without it.
 	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted worker")
 	flags.Float64Var(&options.DrawShare, "draw-share", 0, "draw each checker among this `SHARE` of the declared slots, 0.1 to 1 (default 0.5): more is safer, and slower")

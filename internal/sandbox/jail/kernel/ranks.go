@@ -9,7 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/mail"
 )
 
-// This file has the eight calls that Linux lacks, on which our MPI is built. docs/jail.md describes them.
+// This file has the eight calls that Linux lacks, on which our MPI is built. docs/internals/jail.md describes them.
 const launchCall, rankCall, exchangeCall, printsCall, holdCall, staggerCall, partCall, watchCall = 7400, 7401, 7402, 7403, 7404, 7405, 7406, 7407
 
 // A world is the ranks of one launch. The job's first lane gets a world of one, when it first needs a standstill.
