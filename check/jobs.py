@@ -42,7 +42,11 @@ class Jobs:
             "swarm": ["--", self.folder / "swarm", 1, 40, 4],
             "basin": [self.folder / "basin", "--function", "time_step", "--every", 1, *small, "--arg", 1, "--arg", 60],
             "beacon": [*small, "--", self.folder / "beacon", 1, 3],
+            "forge": ["--", self.folder / "forge", 1, 150],
+            "tide": ["--", self.folder / "tide", 1, 4, 100],
         }
+        if model in ("forge", "tide"):
+            subprocess.run(["gcc", "-O2", "-w", "-o", self.folder / model, MODELS / "pressures" / f"{model}.c"], check=True)
         if model in how:
             self.client.insist("program", "add", model, "--json", *how[model])
 
@@ -63,6 +67,15 @@ class Jobs:
 
     def swarm(self, rng):
         return {"program": "swarm", "args": [str(n) for n in (rng.getrandbits(30), rng.randint(1, 100), rng.randint(1, 8))]}
+
+    def basin(self, rng):
+        return {"program": "basin", "steps": 60, "args": [str(rng.getrandbits(30)), "60"]}
+
+    def forge(self, rng):
+        return {"program": "forge", "args": [str(rng.getrandbits(30)), str(rng.choice([1, 150, 150, 400]))]}
+
+    def tide(self, rng):
+        return {"program": "tide", "args": [str(rng.getrandbits(30)), "4", str(rng.choice([20, 100, 100, 200]))]}
 
     def continuing(self, rng, parent):
         """A job of plume that starts from the output of `parent`, which is BATCH/JOB."""

@@ -1,16 +1,19 @@
 """One machine's part in a run on several machines. Somebody else brings the faults. See the README."""
 import argparse
 import fcntl
+import itertools
 import random
 import signal
 import sys
+import tempfile
 import threading
 import time
 from pathlib import Path
 
 from cluster import Process, Worker
-from lab import Lab
-from record import Client, Record
+from jobs import Jobs, digest
+from lab import DRAIN, Lab
+from record import Client, Record, load
 from steering import Steering, volunteer
 
 
@@ -26,7 +29,10 @@ def parse():
     client = roles.add_parser("client")
     client.add_argument("--seconds", type=int, default=300, help="how long to submit new jobs")
     client.add_argument("--seed", type=int, default=1)
-    client.add_argument("--models", default="plume,plume,plume,ocean,relax,swarm")
+    client.add_argument("--models", default="plume,plume,plume,ocean,ocean,relax,swarm,basin,forge,tide")
+    saver = roles.add_parser("saver", help="a user of `submit --out`, whose machine may lose its power too")
+    saver.add_argument("--seconds", type=int, default=300, help="how long after its first start it submits new jobs")
+    saver.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
 
 
@@ -45,6 +51,30 @@ def drive(args, client):
         lab.finish()
     except TimeoutError as error:
         client.record.add("stuck", why=str(error))
+    print("The record is complete.", flush=True)
+
+
+def save(args: argparse.Namespace, client: Client) -> None:
+    """Saves batch after batch under --data. Each start first reads again all that a command had confirmed as saved."""
+    def look(batch: str, again: bool) -> None:
+        saved = {path.name: digest(path) for path in (args.data / batch).glob("[!.]*")}
+        lines = client.insist("results", batch, "--json", batch=batch)["lines"]
+        client.record.add("download", batch=batch, saved=saved, lines=lines, status=0, again=again)
+
+    earlier = load(args.out)
+    confirmed = [e["batch"] for e in earlier if e["event"] == "call" and e["args"][0] == "submit" and e["status"] == 0]
+    begun = {e["batch"] for e in earlier if e["event"] == "truth"}
+    deadline = [*earlier, client.record.add("start", name="saver")][0]["time"] + args.seconds
+    with tempfile.TemporaryDirectory() as scratch:
+        jobs = Jobs(Path(scratch) / "lab", client)
+        for batch in (f"saved{n}" for n in itertools.count()):
+            if batch not in begun and time.time() > deadline:
+                break
+            if batch not in confirmed:
+                rng = random.Random(f"{args.seed} {batch}")
+                path = jobs.write_batch(batch, [rng.choice([jobs.ocean, jobs.swarm])(rng) for _ in range(16)])
+                client.insist("submit", path, "--batch", batch, "--priority", 4, "--out", args.data / batch, batch=batch, limit=DRAIN, patience=DRAIN)
+            look(batch, again=batch in confirmed)
     print("The record is complete.", flush=True)
 
 
@@ -80,5 +110,5 @@ if __name__ == "__main__":
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         sys.exit("This machine's part is running already.")
-    role = drive if arguments.role == "client" else serve
+    role = {"client": drive, "saver": save}.get(arguments.role, serve)
     role(arguments, Client(arguments.binary, arguments.keys, arguments.data, Record(arguments.out)))
