@@ -20,7 +20,7 @@ const (
 )
 
 // Time estimates how long a run of so many steps would take, from its first ones.
-// The program's start is left out, unless the run ends that soon. run makes the run
+// The program's start is left out, but a run that ends meanwhile counts as no longer than it took. run makes the run
 // and reports its progress, until its context ends. The estimate is zero if the program fails.
 func Time(ctx context.Context, steps uint64, now func() time.Time, run func(context.Context, func(step uint64)) error) (time.Duration, error) {
 	running, stop := context.WithCancel(ctx)
@@ -41,13 +41,14 @@ func Time(ctx context.Context, steps uint64, now func() time.Time, run func(cont
 			}
 		}
 	})
+	if took := now().Sub(began); err == nil && took > 0 { // it may have had only one stretch, and far fewer steps than were expected
+		estimates = append(estimates, took)
+	}
 	switch {
 	case len(estimates) > 0:
 		return slices.Min(estimates), nil
 	case errors.Is(err, trace.ErrProgram):
 		return 0, nil
-	case err == nil:
-		return now().Sub(began), nil
 	}
 	return 0, err
 }
