@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
@@ -129,7 +130,11 @@ func (d *desk) sh(status int, line string) string {
 
 func (d *desk) until(what string, holds func() bool) {
 	d.t.Helper()
+	began := time.Now()
 	d.must(d.Until(d.t.Context(), what, func() (bool, error) { return holds(), nil }))
+	if took := time.Since(began); took > 5*time.Second {
+		d.t.Logf("it took %.0f s until %.200s", took.Seconds(), what)
+	}
 }
 
 // read returns a file's text, which is empty if there is no file.

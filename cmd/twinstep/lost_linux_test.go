@@ -53,7 +53,7 @@ type loss struct {
 	midway uint64
 }
 
-func newLoss(t *testing.T, nodes int, executable bool) *loss {
+func newLoss(t *testing.T, nodes int, executable bool, edits ...func(*config.Config)) *loss {
 	long.Test(t)
 	if _, err := exec.LookPath("gcc"); executable && err != nil {
 		t.Skip("it needs gcc")
@@ -61,7 +61,7 @@ func newLoss(t *testing.T, nodes int, executable bool) *loss {
 		jailtest.Require(t, jail.Probe())
 	}
 	t.Parallel()
-	l := &loss{realProgram: &realProgram{site: startSite(t, nodes), home: t.TempDir()}, executable: executable}
+	l := &loss{realProgram: &realProgram{site: startSite(t, nodes, edits...), home: t.TempDir()}, executable: executable}
 	// The race detector slows a built-in program many times over, so its length comes from a trial.
 	const trialSteps, runTime = 5000, 9 * time.Second
 	trial := l.site.command("run", "--program", "ocean", "--steps", fmt.Sprint(trialSteps), "--input", oceanInput)
@@ -78,10 +78,10 @@ func newLoss(t *testing.T, nodes int, executable bool) *loss {
 	return l
 }
 
-func forBothKinds(t *testing.T, test func(*testing.T, *loss)) {
+func forBothKinds(t *testing.T, test func(*testing.T, *loss), edits ...func(*config.Config)) {
 	t.Parallel()
-	t.Run("step function", func(t *testing.T) { test(t, newLoss(t, 1, false)) })
-	t.Run("executable", func(t *testing.T) { test(t, newLoss(t, 1, true)) })
+	t.Run("step function", func(t *testing.T) { test(t, newLoss(t, 1, false, edits...)) })
+	t.Run("executable", func(t *testing.T) { test(t, newLoss(t, 1, true, edits...)) })
 }
 
 func (l *loss) begin() { l.twinstep("submit", "night.jsonl", "--batch", "night", "--run-time", "30s") }
@@ -329,6 +329,11 @@ func TestALostMachinesHeirStartsAgainIfTheSharedCheckpointsAreForged(t *testing.
 	}
 }
 
+// neverGiveUp has a cluster wait for a worker that has gone. By default it rightly closes the run of one whose restart takes a few seconds.
+func neverGiveUp(c *config.Config) {
+	c.ProgressTimeoutMs, c.AnswerTimeoutMs = local.Patience.Milliseconds(), 3*local.Patience.Milliseconds()
+}
+
 func TestALostWorkerThatHadNoticeGoesOnFromWhereItWas(t *testing.T) {
 	forBothKinds(t, func(t *testing.T, l *loss) {
 		first := l.add(local.Worker{Name: "north", Owner: "north", Flags: []string{"--grace", "2s"}})
@@ -343,5 +348,5 @@ func TestALostWorkerThatHadNoticeGoesOnFromWhereItWas(t *testing.T) {
 		if fmt.Sscan(after, &saved); saved < warned || !strings.Contains(log, "resuming") || strings.Contains(log, "cannot") {
 			t.Errorf("it had notice at step %d, and said:\n%s", warned, log)
 		}
-	})
+	}, neverGiveUp)
 }

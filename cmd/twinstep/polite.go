@@ -11,12 +11,11 @@ import (
 	"github.com/twinstep/twinstep/internal/worker"
 )
 
-const (
-	defaultNice = 10
+// defaultNice leaves a worker a tenth of the time that other busy processes get. So the tests of commands set it to 0.
+var defaultNice = 10
 
-	// A disk that is full now may have room later, and a limit of zero is none at all.
-	leastDefaultDiskBytes = 1e9
-)
+// A disk that is full now may have room later, and a limit of zero is none at all.
+const leastDefaultDiskBytes = 1e9
 
 // leaveRoom bounds a worker to half of the machine's memory and half of its free
 // disk, unless the flags set those limits.

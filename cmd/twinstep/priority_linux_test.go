@@ -18,6 +18,7 @@ func TestEveryThreadOfAWorkerHasALowPriority(t *testing.T) {
 	t.Parallel()
 	nobody := identity.Token{Nodes: []string{"127.0.0.1:1"}}
 	worker := exec.CommandContext(t.Context(), "twinstep", "worker", "--data", t.TempDir(), "--token", nobody.String())
+	worker.Env = append(os.Environ(), "TWINSTEP_TEST_DEFAULTS=1")
 	stderr, _ := worker.StderrPipe()
 	if err := worker.Start(); err != nil {
 		t.Fatal(err)
@@ -32,7 +33,7 @@ func TestEveryThreadOfAWorkerHasALowPriority(t *testing.T) {
 	}
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
-		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority < defaultNice {
+		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority < 10 {
 			t.Errorf("thread %d has the nice value %d", id, 20-priority)
 		}
 	}

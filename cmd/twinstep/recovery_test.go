@@ -41,10 +41,11 @@ func newSite(t *testing.T, nodes int) *site {
 }
 
 // startSite has no workers.
-func startSite(t *testing.T, nodes int) *site {
+func startSite(t *testing.T, nodes int, edits ...func(*config.Config)) *site {
 	s := &site{t: t, dir: t.TempDir()}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, nodes, func(c *config.Config) { c.StartWaitMs = 1 }) // most tests restart without their workers
+	edits = append(edits, func(c *config.Config) { c.StartWaitMs = 1 }) // most tests restart without their workers
+	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, nodes, edits...)
 	s.must(err)
 	t.Cleanup(s.Stop)
 	return s

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
@@ -200,10 +201,16 @@ func TestAfterALostMajorityWorkersWaitForTheRevocationsInTheBucket(t *testing.T)
 		return connections(s.north) > revokedBefore || strings.Contains(s.north.Log(1<<20), "may list revoked tokens"), nil
 	}))
 	bucket.down.Store(false)
-	s.must(s.Until(t.Context(), "the other worker to connect", func() (bool, error) { return connections(s.south) > soundBefore, nil }))
-	if connections(s.north) > revokedBefore {
+	// Until would take the exit of a worker that is refused for a crash.
+	for began := time.Now(); s.north.Crash() == nil && connections(s.north) == revokedBefore; time.Sleep(25 * time.Millisecond) {
+		if time.Since(began) > local.Patience {
+			t.Fatal("the revoked owner's worker is never refused:", s.north.Log(1<<10))
+		}
+	}
+	if s.north.Kill(); connections(s.north) > revokedBefore {
 		t.Error("the revoked owner's worker has connected")
 	}
+	s.must(s.Until(t.Context(), "the other worker to connect", func() (bool, error) { return connections(s.south) > soundBefore, nil }))
 }
 
 func TestANodeThatReturnsLateEndsNoTokenAgain(t *testing.T) {

@@ -56,7 +56,7 @@ class Rig:
         self.workers = [self.hire(owner) for owner in ("ada", "bob")]
 
     def hire(self, owner, *flags):
-        return self._start("worker", "--name", owner, "--data", owner, "--slots", "2", "--token", self.run("owner", "add", owner, "--slots", "2"), *flags)
+        return self._start("worker", "--name", owner, "--data", owner, "--slots", "2", "--nice", "0", "--token", self.run("owner", "add", owner, "--slots", "2"), *flags)
 
     def run(self, *arguments):
         command = [self.binary, *arguments]

@@ -10,5 +10,5 @@ head -c 100K /dev/urandom >big; echo '{"name":"j","program":"m","input_file":"bi
 ts backup night.tar >/dev/null || unsure "no backup"; d=$(sha256sum big | cut -c1-64); rm "n1/blobs/${d:0:2}/$d"
 ts backup night.tar 2>/dev/null; within $patience grep -q 'blob is lost' n1.log || unsure "not lost"
 tar -xf night.tar "blobs/$d"; [ -z "${CONTROL:-}" ] || chown 4321 "blobs/$d"; mv "blobs/$d" "n1/blobs/${d:0:2}/"; sleep 3
-within $patience serving 1 && fine "the node is ready"; ts cluster status
+within 280 serving 1 && fine "the node is ready"; ts cluster status
 bug "the node stays recovering, and says that it is handing on a blob that it cannot open"

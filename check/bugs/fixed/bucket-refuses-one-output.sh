@@ -8,7 +8,7 @@ ts() { timeout "${limit:-$patience}" twinstep "$@"; }
 workers() {
 	for owner in ada bob; do
 		ts owner add $owner --slots 2 >$owner.token 2>/dev/null
-		twinstep worker --token-file $owner.token --name $owner --data $owner --slots 2 --memory 2GB --disk 2GB >$owner.log 2>&1 &
+		twinstep worker --token-file $owner.token --name $owner --data $owner --slots 2 --nice 0 --memory 2GB --disk 2GB >$owner.log 2>&1 &
 		pid[$owner]=$!
 	done
 }
@@ -113,5 +113,5 @@ start_all; add_model; workers; night mon 2 1 || unsure "the batch failed"
 object=$(find bucket -size +2M | head -1)
 if [ -n "${CONTROL:-}" ]; then printf xxxx | dd of=$object bs=1 seek=1000 conv=notrunc 2>/dev/null; else basename $object >unreadable; fi
 rm -f n1/blobs/??/* # as the sweep does after two hours
-within $patience eval 'limit=40 ts results mon --out out >results.log 2>&1' && fine "the output has been computed again"
+within 280 eval 'limit=40 ts results mon --out out >results.log 2>&1' && fine "the output has been computed again"
 bug "the output cannot be had, and is not computed again"

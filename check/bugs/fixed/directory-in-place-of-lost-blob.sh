@@ -9,6 +9,6 @@ ts backup night.tar >/dev/null || unsure "no backup"; d=$(sha256sum big | cut -c
 ts backup night.tar 2>/dev/null; within $patience grep -q 'blob is lost' n1.log || unsure "not lost"
 if [ -n "${CONTROL:-}" ]; then cp big back; else mkdir back; fi
 mv back "$blob"; within 30 eval '! serving 1' || fine "the node is ready"
-within $patience serving 1 && fine "the node is ready again"; ts cluster status
+within 280 serving 1 && fine "the node is ready again"; ts cluster status
 [ "$(state 1)" = recovering ] || unsure "the node does not answer"
 bug "the node stays recovering for a directory under the name of a lost blob"

@@ -21,7 +21,7 @@ export TWINSTEP_TOKEN=$(cat $scratch/keys/admin.token)
 for _ in $(seq 300); do ts workers && break; sleep 0.2; done
 for w in ada bob; do
 	token=$(twinstep owner add $w --slots 1 2>>$scratch/log) || exit 2
-	twinstep worker --token "$token" --name $w --data $scratch/$w --slots 1 >/dev/null 2>&1 &
+	twinstep worker --token "$token" --name $w --data $scratch/$w --slots 1 --nice 0 >/dev/null 2>&1 &
 done
 ts program add m -- ./m nml_a || exit 2
 echo '{"name": "j", "program": "m", "args": ["nml_b"], "files": [{"name": "nml_b", "path": "mine"}]}' >b.jsonl

@@ -4,7 +4,7 @@ enter_lab
 twinstep init "$scratch/keys" --nodes 127.0.0.1:$((10000 + RANDOM % 1000 * 10)) >/dev/null 2>&1 || exit 2
 twinstep coordinator --config "$scratch/keys/node-1.conf" --data "$scratch/node" 2>"$scratch/node.log" &
 export TWINSTEP_TOKEN=$(cat "$scratch/keys/admin.token")
-worker() { local t; t=$(twinstep owner add "$1" --slots 2 2>/dev/null) || exit 2; twinstep worker --token "$t" --name "$1" --slots 2 --data "$scratch/$1" "${@:2}" >"$scratch/$1.out" 2>"$scratch/$1.log" & }
+worker() { local t; t=$(twinstep owner add "$1" --slots 2 2>/dev/null) || exit 2; twinstep worker --token "$t" --name "$1" --slots 2 --nice 0 --data "$scratch/$1" "${@:2}" >"$scratch/$1.out" 2>"$scratch/$1.log" & }
 worker a; worker b
 # A model rebuilds its table if a directory is newer. The lab touches that, and repeats its `exec`. CONTROL=1: with a new --out.
 cat >m.c <<'P'

@@ -9,7 +9,7 @@ TWINSTEP_TOKEN=$(cat "$scratch/keys/admin.token")
 export TWINSTEP_TOKEN
 for owner in a b; do
 	token=$(twinstep owner add $owner --slots 2 2>/dev/null) || exit 2
-	TWINSTEP_TOKEN=$token twinstep worker --name $owner --data "$scratch/$owner" --slots 2 2>"$scratch/$owner.log" &
+	TWINSTEP_TOKEN=$token twinstep worker --name $owner --data "$scratch/$owner" --slots 2 --nice 0 2>"$scratch/$owner.log" &
 done
 
 # ts runs twinstep with few variables, and leaves what it says in $scratch/log.

@@ -28,8 +28,10 @@ int main(int count, char **arg) {
     for (size_t n = 0; n < found.gl_pathc; n++) echo(fopen(found.gl_pathv[n], "r"));
   }
   if (!strcmp(arg[1], "host")) gethostname(text + strlen(text), 256);
+  // No trial runs this loop, so it has no meter. Without its system calls, the first step would take a quarter of a minute.
   if (!strcmp(arg[1], "slow"))
-    for (volatile long i = 0; i < 1L << 44; i++) continue;
+    for (volatile long i = 0; i < 1L << 44; i++)
+      if (i % 4096 == 0) access("/", F_OK);
   if (strstr(text, "fail")) return 1;
   if (getenv("DAYS")) { // a state for liars to spoil, wherever they flip a bit
     for (int i = 0; i < 1 << 18; i++) soil[i] = i * 2654435761u;

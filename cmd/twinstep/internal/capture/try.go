@@ -54,7 +54,8 @@ type Check struct {
 	Say        func(format string, args ...any)
 }
 
-const UsualPatience = 30 * time.Second
+// UsualPatience is the default of --trial-time. The tests of commands raise it, so that no busy machine cuts their trials short.
+var UsualPatience = 30 * time.Second
 
 func (c *Check) AddFlags(command *cobra.Command) {
 	c.Trial.AddFlags(command)

@@ -81,7 +81,7 @@ export class Cluster {
 
   async hire(name, owner, misbehave = "") {
     const add = () => this.do("owner", "add", owner, "--slots", "1");
-    this.spawn(name, "worker", "--name", name, "--data", name, "--slots", "1", "--misbehave", misbehave, "--token", (await add()) || (await add())); // a change of size prints no token
+    this.spawn(name, "worker", "--name", name, "--data", name, "--slots", "1", "--nice", "0", "--misbehave", misbehave, "--token", (await add()) || (await add())); // a change of size prints no token
     await until(name, async () => (await this.list("workers")).some((w) => w.name === name && w.state !== "offline"));
   }
 
