@@ -4,6 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,238 +17,29 @@ import (
 	"testing"
 )
 
-// A plantedBug is one replacement in one file of the real code.
-type plantedBug struct{ name, file, right, wrong string }
-
-var plantedBugs = []plantedBug{
-	{
-		"accept the dispute's winner", "game/accept.go",
-		"if g.checksLacking(vouchers) > 0 ||", "if len(vouchers) == 0 || g.checksLacking(vouchers) > 0 && len(g.Job.Disputes) == 0 ||",
-	},
-	{
-		"accept over an unrefuted attempt", "game/accept.go",
-		"\t\tif first == nil {",
-		"if Count(g.Job.Attempts, func(b *Attempt) bool { return Stands(g.Job, b) && !Differ(a, b) }) < 2 {\ncontinue\n}\nif first == nil {",
-	},
-	{
-		"stop counting a worker that has lost its attempt", "game/heard.go",
-		"!Trusted(a) && !a.Excused &&", "!Trusted(a) && !a.Excused && !Is(a, Closed) &&",
-	},
-	{
-		"stop counting a worker that is late", "game/heard.go",
-		"!Trusted(a) && !a.Excused &&", "!Trusted(a) && !a.Excused && !a.Late &&",
-	},
-	{
-		"take a drift for its worker's word", "game/heard.go",
-		"return AtFault(a) ||", "return a.Refuted == nil || AtFault(a) ||",
-	},
-	{
-		"skip the fence on attempts", "ledger/attempt.go",
-		"return h, ok && game.Granted(h.Attempt)", "return h, ok",
-	},
-	{
-		"skip the fence on rounds", "ledger/attempt.go",
-		"Awaited(h.Attempt) && h.Serial == serial", "Awaited(h.Attempt)",
-	},
-	{
-		"skip the fence on leaders", "ledger/ledger.go",
-		"term != 0 && term != e.Term", "term != 0 && term > e.Term",
-	},
-	{
-		"blame on timeout", "ledger/ledger.go",
-		"t.turn(h.Job).Silence(h.Attempt, c.Silence.Unjudged)",
-		"blamed := h.Purpose != game.DeliveringEarly && !c.Silence.Unjudged\nif t.turn(h.Job).Silence(h.Attempt, c.Silence.Unjudged); blamed {\nt.edit.Convict(t.Worker(h.Worker).Member)\n}",
-	},
-	{
-		"free a trace early, on the node", "messaging/nodeside/orders.go",
-		"orders.Keep = append(orders.Keep, h.Id)",
-		"if h.Job.Result == nil {\n\t\t\torders.Keep = append(orders.Keep, h.Id)\n\t\t}",
-	},
-	{
-		"free a trace early, on the worker", "messaging/workerside/attempts.go",
-		"over := !t.mentioned && t.id < o.Horizon", "over := !t.mentioned",
-	},
-	{
-		"apply a verdict twice", "game/attempt.go",
-		"Is(a, Ready) && a.Verdict == 0", "Is(a, Ready)",
-	},
-	{
-		"forget on restart that a job is open", "ledger/attempt.go",
-		"t.store.Set(openJobs.key().job(id), nil)", "",
-	},
-}
-
-// subtleBugs need a rarer order of events than a night is sure to bring.
-var subtleBugs = []plantedBug{
-	{
-		"accept while a run is under way", "game/accept.go",
-		" || !allHeard(g.Job, vouchers) {", " {",
-	},
-	{
-		"take silence for a refutation", "game/accept.go",
-		"return a.Verdict != 0 || a.Refuted != nil", "return a.Verdict != 0 || a.Refuted != nil || a.Silent",
-	},
-	{
-		"refute the absent side whatever the section shows", "game/absence.go",
-		"!bytes.Equal(outline.Section(i), hash)", "!bytes.Equal(outline.Section(i), opened.Section(i))",
-	},
-	{
-		"take the side that was evaded for silent", "game/dispute.go",
-		"// One side has evaded", "left.Silent, right.Silent = true, true // One side has evaded",
-	},
-	{
-		"let two attempts meet again", "game/dispute.go",
-		"&& !haveMet(job, a, b) ", "",
-	},
-	{
-		"call no witness when a dispute is evaded", "game/absence.go",
-		"(unresponsive(a) || haveMet(job, a, witness))", "unresponsive(a)",
-	},
-	{
-		"give both-wrong over an honest worker's head", "game/dispute.go",
-		"AtFault(right) && !preceded", "AtFault(right) && (preceded || true)",
-	},
-	{
-		"raise an alarm on the word of the new run", "game/recheck.go",
-		"switch recheckers := t.recheckers(); {", "switch recheckers := t.recheckers(); {\ncase challenged(job):\nt.condemn(\"\")",
-	},
-	{
-		"accept two parties of which neither was drawn", "game/accept.go",
-		"if g.bothAtOnce() || slices.ContainsFunc(vouchers, Trusted) {", "if true {",
-	},
-	{
-		"count a draw that was held before the root was logged", "game/accept.go",
-		"case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
-		"case checked == nil && len(vouchers) > 1 && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
-	},
-	{
-		"count a draw that was held for another root", "game/accept.go",
-		"case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
-		"case checked != nil && len(vouchers) > 1 && Differ(checked, vouchers[0]) && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):",
-	},
-	{
-		"forget a draw that came to nothing", "game/heard.go",
-		"d.Attempt == 0 && !d.Excused {", "Owed(d) {",
-	},
-	{
-		"let a party check itself", "ledger/draw.go",
-		"return checked != nil && l.Independent(checked.Party, party) ||", "return checked != nil ||",
-	},
-	{
-		"let another machine of its owner speak for a worker", "game/heir.go",
-		"a.Worker == b.Worker && a.KeyChanges == b.KeyChanges", "a.Owner == b.Owner",
-	},
-	{
-		"let a faked drift expose nobody", "game/wrong.go",
-		"news := !a.Exposed &&", "news := !a.Exposed && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT &&",
-	},
-}
-
-// closingBugs are the mistakes that closing, finishing and heirs invite. See journal/finishing.md.
-var closingBugs = []plantedBug{
-	{
-		"let an heir keep the draw that checks its prefix", "game/heir.go",
-		"earlier := WithID(job.Attempts, d.Attempt)",
-		"if c := WithID(job.Attempts, d.Checks); c != nil && Partial(c) && SameMember(c, a) {\nd.Checks = a.Id\n}\nearlier := WithID(job.Attempts, d.Attempt)",
-	},
-	{
-		"count a draw for a prefix that was never finished", "game/accept.go",
-		"case slices.Contains(vouchers, checked) &&", "case (slices.Contains(vouchers, checked) || Partial(checked) && len(vouchers) > 1) &&",
-	},
-	{
-		"take a finish for a replay", "game/replay.go",
-		"return Trusted(a) && Stands(job, a) })", "return Trusted(a) && Stands(job, a) || Is(a, Finished) })",
-	},
-	{
-		"give a closed attempt the opener's root, whatever its finish came to", "game/finish.go",
-		"if !CommitmentOf(c).continues(closed) {", "if c = (&ledgerpb.Commit{Root: closed.ContinuedBy[0]}); false {",
-	},
-	{
-		"blame a worker for the steps after its prefix", "game/steps.go",
-		"return Is(a, Finished) && a.Refuted", "return false && a.Refuted",
-	},
-	{
-		"never judge a prefix", "game/absence.go",
-		"return (Committed(a) || Partial(a)) &&", "return Committed(a) &&",
-	},
-	{
-		"let a false prefix cost nothing", "game/wrong.go",
-		"news := !a.Exposed &&", "news := !a.Exposed && !Partial(a) &&",
-	},
-	{
-		"let the longer prefix speak for the shorter", "game/heard.go",
-		"		return Committed(a)\n", "return Committed(a) || Partial(a) && has(job, func(b *Attempt) bool { return len(PrefixOf(b)) > len(PrefixOf(a)) && !Differ(a, b) })\n",
-	},
-	{
-		"let any root overrule a prefix", "game/wrong.go",
-		"(Committed(a) || Replayed(job)) && refutable", "refutable",
-	},
-	{
-		"let a cancel spare a false prefix", "game/heard.go",
-		"(Committed(a) || Partial(a)) &&", "Committed(a) &&",
-	},
-	{
-		"pay for a prefix", "game/standing.go",
-		"&& !Is(a, Finished) ", "",
-	},
-	{
-		"keep a finish whose machine has lost its trust", "trust/word.go",
-		"len(attempts) > 0 && f.BadlyFinished(job)", "false",
-	},
-	{
-		"suspect a finisher whose state never ends", "game/run.go",
-		"case a.Finishes != 0:", "case false:",
-	},
-	{
-		"let a refuted heir speak for the machine that it inherits from", "game/heard.go",
-		"(sameWorker(a, b) || !Refuted(b) ||", "(true ||",
-	},
-}
-
-// beliefBugs let a result rest on a machine that is found out. See journal/who-took-the-steps.md.
-var beliefBugs = []plantedBug{
-	{"forget the leavers", "game/steps.go", "for heir := a; heir.InheritedSections > 0; {", "for heir := a; false; {"},
-	{"accept an earlier run of a machine that is found wrong", "ledger/vouchers.go", "t.fleet().FoundWrongSince(job, a) ||", ""},
-	{"let a lie in a recall recall nothing", "game/wrong.go", "!(HoldsAccepted(job, a) && (", "!(("},
-}
-
-// The exhaustive search has one job, one leader and no messages, so it cannot find these.
-var beyondTheSearch = []string{"skip the fence on leaders", "free a trace early, on the node", "free a trace early, on the worker"}
+var allBugs = slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs, beliefBugs)
 
 // The tests that plant the bugs are slow, so this one notices sooner when the code has moved on.
-func TestEveryBugCanStillBePlanted(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs, beliefBugs) {
-		t.Run(bug.name, func(t *testing.T) { overlay(t, bug.file, bug.right, bug.wrong) })
-	}
-}
+func TestEveryBugCanStillBePlanted(t *testing.T) { overlay(t, allBugs) }
 
 func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
-		t.Skip("it compiles the search once for each bug; set TWINSTEP_THOROUGH=1")
+		t.Skip("it compiles the search again, and runs it once for each bug; set TWINSTEP_THOROUGH=1")
 	}
+	planted := buildWith(t, allBugs, "../../protocol/ledger")
 	finding := regexp.MustCompile(`(?:broken|panic: ledger): (.*)`)
-	for _, bug := range slices.Concat(plantedBugs, subtleBugs, legBugs, closingBugs, beliefBugs) {
+	planted.passesWithNoBug(t, "Search")
+	for _, bug := range allBugs {
 		if slices.Contains(beyondTheSearch, bug.name) {
 			continue
 		}
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			var out []byte
-			tests, scopes := "Search", []string{"quick", "three"}
-			if slices.Contains(closingBugs, bug) {
-				scopes = []string{"closings"}
-			}
-			if slices.Contains(legBugs, bug) {
-				tests, scopes = "Search.*Legs", []string{"quick", "legs"}
-			}
-			if slices.Contains(beliefBugs, bug) {
-				tests, scopes = "Search.*FoundOut", []string{"quick"}
-			}
-			planted := buildWith(t, bug, "../../protocol/ledger")
-			for _, scope := range scopes {
+			for _, s := range searchesFor(bug) {
 				var found string
-				if found, out = firstFinding(t, planted, "../../protocol/ledger", finding, "-test.run", tests, "-search", scope); found != "" {
-					t.Logf("in scope %s: %s", scope, found)
+				if found, out = planted.firstFinding(t, bug, finding, "-test.run", s.tests, "-search", s.scope); found != "" {
+					t.Logf("in scope %s: %s", s.scope, found)
 					return
 				}
 			}
@@ -253,17 +48,35 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 	}
 }
 
-// A simulator that cannot fail shows nothing. This builds it again with each bug
-// laid over the source, and expects the seeds of a plain `go test` to find it.
+// searchesFor lists the searches that may find a bug, in the order in which they are tried.
+func searchesFor(bug plantedBug) (searches []search) {
+	if first, known := lastFoundBy[bug.name]; known {
+		searches = append(searches, first)
+	}
+	switch {
+	case slices.Contains(closingBugs, bug):
+		return append(searches, search{"closings", "Search"})
+	case slices.Contains(legBugs, bug):
+		return append(searches, search{"quick", "Search.*Legs"}, search{"legs", "Search.*Legs"})
+	case slices.Contains(beliefBugs, bug):
+		return append(searches, search{"quick", "Search.*FoundOut"})
+	}
+	return append(searches, search{"quick", "Search"}, search{"three", "Search"})
+}
+
+// A simulator that cannot fail shows nothing. This builds it again with the bugs
+// laid over the source, and expects the seeds of a plain `go test` to find each.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
-		t.Skip("it compiles the simulator once for each bug; set TWINSTEP_THOROUGH=1")
+		t.Skip("it compiles the simulator again, and runs it once for each bug; set TWINSTEP_THOROUGH=1")
 	}
+	planted := buildWith(t, plantedBugs, ".")
 	finding := regexp.MustCompile(`: (seed \d+: .*)`)
+	planted.passesWithNoBug(t, "NightOfFaults")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			found, out := firstFinding(t, buildWith(t, bug, "."), ".", finding, "-test.run", "NightOfFaults", "-test.failfast")
+			found, out := planted.firstFinding(t, bug, finding, "-test.run", "NightOfFaults", "-test.failfast")
 			if found == "" {
 				t.Fatalf("it was not caught:\n%s", out)
 			}
@@ -272,30 +85,49 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// buildWith returns a package's tests, with a bug planted.
-func buildWith(t *testing.T, bug plantedBug, dir string) (binary string) {
-	binary = filepath.Join(t.TempDir(), "planted.test")
-	build := exec.Command("go", "test", "-c", "-o", binary, "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off", dir)
+// A plantedBuild is a package's tests, with bugs of which the environment switches one on.
+type plantedBuild struct{ binary, dir string }
+
+func buildWith(t *testing.T, bugs []plantedBug, dir string) plantedBuild {
+	binary := filepath.Join(t.TempDir(), "planted.test")
+	build := exec.Command("go", "test", "-c", "-o", binary, "-overlay", overlay(t, bugs), "-vet=off", dir)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, out)
 	}
-	return binary
+	return plantedBuild{binary, dir}
+}
+
+// passesWithNoBug shows that a finding comes from its bug, and not from the planting.
+func (b plantedBuild) passesWithNoBug(t *testing.T, tests string) {
+	t.Run("no bug", func(t *testing.T) {
+		t.Parallel()
+		control := exec.Command(b.binary, "-test.run", tests)
+		control.Dir = b.dir
+		if out, err := control.CombinedOutput(); err != nil {
+			t.Errorf("%v:\n%s", err, out)
+		}
+	})
 }
 
 // firstFinding runs tests until they print a finding, and returns its first group. Otherwise it returns all that they printed.
-func firstFinding(t *testing.T, binary, dir string, finding *regexp.Regexp, flags ...string) (found string, out []byte) {
-	tests := exec.Command(binary, append(flags, "-test.v", "-test.timeout", "10m")...)
+// Every search is finite, so it gets no limit of the clock, which would depend on the machine's load.
+func (b plantedBuild) firstFinding(t *testing.T, bug plantedBug, finding *regexp.Regexp, flags ...string) (found string, out []byte) {
+	tests := exec.Command(b.binary, append(flags, "-test.v")...)
 	printed, err := tests.StdoutPipe()
-	tests.Dir, tests.Stderr = dir, tests.Stdout
+	tests.Dir, tests.Stderr, tests.Env = b.dir, tests.Stdout, append(os.Environ(), "PLANTED_BUG="+bug.name)
 	if err = cmp.Or(err, tests.Start()); err != nil {
 		t.Fatal(err)
 	}
 	defer tests.Wait()
 	defer tests.Process.Kill()
+	var running string
 	for lines := bufio.NewReader(printed); ; {
 		line, err := lines.ReadBytes('\n')
+		if rest, ok := strings.CutPrefix(string(line), "=== "); ok {
+			running = strings.Fields(rest)[1]
+		}
 		if match := finding.FindSubmatch(line); match != nil {
-			return string(match[1]), nil
+			return fmt.Sprintf("%s: %s", running, match[1]), nil
 		}
 		if out = append(out, line...); err != nil {
 			return "", out
@@ -303,19 +135,61 @@ func firstFinding(t *testing.T, binary, dir string, finding *regexp.Regexp, flag
 	}
 }
 
-// overlay returns a file for the go command's -overlay flag that makes one replacement.
-func overlay(t *testing.T, file, right, wrong string) string {
-	original, _ := filepath.Abs(filepath.Join("../../protocol", file))
-	source, err := os.ReadFile(original)
-	if err != nil || strings.Count(string(source), right) != 1 {
-		t.Fatalf("%s no longer has %q just once (%v)", file, right, err)
+// overlay returns a file for the go command's -overlay flag that plants the bugs.
+func overlay(t *testing.T, bugs []plantedBug) string {
+	inFile := map[string][]plantedBug{}
+	for _, bug := range bugs {
+		inFile[bug.file] = append(inFile[bug.file], bug)
 	}
-	planted, index := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})
-	for name, data := range map[string][]byte{planted: []byte(strings.Replace(string(source), right, wrong, 1)), index: replacements} {
-		if err := os.WriteFile(name, data, 0o600); err != nil {
+	write := func(data []byte) string {
+		path := filepath.Join(t.TempDir(), "planted")
+		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
+		return path
 	}
-	return index
+	replace := map[string]string{}
+	for file, bugs := range inFile {
+		original, _ := filepath.Abs(filepath.Join("../../protocol", file))
+		dir := filepath.Dir(original)
+		replace[original] = write(switched(t, original, bugs))
+		replace[filepath.Join(dir, "planted.go")] = write(fmt.Appendf(nil,
+			"package %s\nimport \"os\"\nvar plantedBug = os.Getenv(\"PLANTED_BUG\")\n", filepath.Base(dir)))
+	}
+	index, _ := json.Marshal(map[string]any{"Replace": replace})
+	return write(index)
+}
+
+// switched returns a file in which each function that has bugs is a switch, with a copy of its body for each of them.
+func switched(t *testing.T, path string, bugs []plantedBug) (planted []byte) {
+	source, err := os.ReadFile(path)
+	files := token.NewFileSet()
+	file, parseErr := parser.ParseFile(files, path, source, parser.SkipObjectResolution)
+	if err = cmp.Or(err, parseErr); err != nil {
+		t.Fatal(err)
+	}
+	copied, places := 0, map[string]int{}
+	for _, declared := range file.Decls {
+		f, ok := declared.(*ast.FuncDecl)
+		if !ok {
+			continue
+		}
+		from, to := files.Position(f.Body.Lbrace).Offset+1, files.Position(f.Body.Rbrace).Offset
+		body, cases := string(source[from:to]), ""
+		for _, bug := range bugs {
+			if n := strings.Count(body, bug.right); n > 0 {
+				places[bug.name] += n
+				cases += fmt.Sprintf("case %q:\n%s\n", bug.name, strings.Replace(body, bug.right, bug.wrong, 1))
+			}
+		}
+		if cases != "" {
+			planted, copied = fmt.Appendf(planted, "%sswitch plantedBug {\n%sdefault:\n%s\n}", source[copied:from], cases, body), to
+		}
+	}
+	for _, bug := range bugs {
+		if places[bug.name] != 1 {
+			t.Errorf("%s: the functions of %s no longer have %q just once", bug.name, bug.file, bug.right)
+		}
+	}
+	return append(planted, source[copied:]...)
 }
