@@ -122,18 +122,16 @@ large_states() { go test ./cmd/twinstep -run LargeStates -state-mib 64; }
 
 ## Steps that only compute
 
-# every_cheat_against_every_other has all tests of the ledger, the referee and traces.
 rules() { all_tests ./internal/protocol/schedule ./internal/testbed/sim; }
 
 growth_of_work() { all_tests ./internal/testbed/growth; }
 
-# The long tests of these would show the detector nothing that the short ones do not.
-rules_for_races() { go test -race -timeout 80m ./internal/protocol/{ledger,schedule} ./internal/testbed/sim; }
-
 proofs_for_races() { all_tests -race ./internal/protocol/{referee,trace}; }
 
-# Its heap is tiny, so by default the collector keeps most cores waiting.
-every_cheat_against_every_other() { GOGC=1000 TWINSTEP_THOROUGH=1 go test -timeout 80m -skip KnownBug ./internal/protocol/{ledger,referee,trace}; }
+# Their heaps are tiny, so by default the collector keeps most cores waiting.
+matrix='^TestThePromisesHoldBetweenAnyTwoCheats$'
+ledger_and_proofs() { GOGC=1000 thorough -skip "KnownBug|$matrix" ./internal/protocol/{ledger,referee,trace}; }
+every_cheat_against_every_other() { GOGC=1000 thorough -run "$matrix" ./internal/protocol/ledger; }
 
 search_three() { go test -timeout 80m ./internal/protocol/ledger -run Search -search three; }
 search_closings() { go test -timeout 80m ./internal/protocol/ledger -run SearchEvery -search closings; }
@@ -159,8 +157,9 @@ RunsInLegs/^(careful-colluders|lying-colluders|hiding-when-drawn|watching-eager)
 }
 
 seeds_that_once_failed() {
-	go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 3 -run 'ByVolunteers/^ousting|Scenario/^undeclared-night'
+	go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 3 -run 'ByVolunteers/^ousting|Scenario/^undeclared-night' &
 	go test -timeout 80m ./internal/testbed/sim -full -shrink 10 -seed 4 -run 'Scenario/^neglected-night'
+	wait $!
 }
 
 other_systems_compile() { for os in darwin windows; do GOOS=$os go vet ./...; done; }
@@ -258,6 +257,9 @@ api_by_curl() { as_root env PORT=8950 deploy/test/curl.sh; }
 ## Only in .ci/extra
 
 all_commands_for_races() { deal_commands . -race; }
+
+# The ledger and the scheduler start no goroutine. A node's and the commands' tests, which call them from many, have the detector in the gate.
+rules_for_races() { go test -race -timeout 80m ./internal/protocol/{ledger,schedule} ./internal/testbed/sim; }
 
 drill_attack_timed() { some_attacks; }
 

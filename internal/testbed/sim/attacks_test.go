@@ -269,6 +269,7 @@ func wantLittleGain(t *testing.T, nights int, play func(seed uint64) (Report, er
 }
 
 func TestColludersGainLittle(t *testing.T) {
+	t.Parallel()
 	if *nights == 0 {
 		t.Skip("needs -nights")
 	}
@@ -286,6 +287,7 @@ func TestColludersGainLittle(t *testing.T) {
 
 // A few large honest owners outweigh ten small hostile ones from the first draw on.
 func TestDeclaredSizesKeepTheFirstDrawsFair(t *testing.T) {
+	t.Parallel()
 	fullSize(t)
 	s := gang.Strategy{Owners: 10, Pawns: 4, Accomplices: 6}
 	wantLittleGain(t, 50, func(seed uint64) (Report, error) {

@@ -391,6 +391,7 @@ func unusualRuns(t *testing.T, n *Night, b Batch) {
 
 func TestScenario(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			if s.long {
