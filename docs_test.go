@@ -71,6 +71,20 @@ func TestTheManualNamesNoBugByItsID(t *testing.T) {
 	}
 }
 
+// The rules and the rare cases belong in docs/internals, which has no limit.
+func TestTheManualIsShort(t *testing.T) {
+	const mostWords = 18_000
+	words := 0
+	for path, text := range manual(t) {
+		if filepath.Dir(path) == "docs" {
+			words += len(strings.Fields(text))
+		}
+	}
+	if words > mostWords {
+		t.Errorf("the pages in docs have %d words, and may have %d", words, mostWords)
+	}
+}
+
 func TestTheReadmeIsShort(t *testing.T) {
 	const mostWords = 1200
 	if words := len(strings.Fields(read(t, "README.md"))); words > mostWords {

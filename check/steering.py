@@ -8,7 +8,7 @@ import time
 
 from lab import DRAIN
 
-SYNCED = 14  # seconds after which a run has been synced to disk: large-jobs.md says 10
+SYNCED = 14  # seconds after which a run has been synced to disk: internals/workers.md says 10
 
 
 class Steering:

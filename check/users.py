@@ -339,12 +339,13 @@ def burglars(w):
 def readme(w):
     """The commands of the README and of getting-started.md, as they are written, in one shell. Only BATCH, JOB, DIR and PIN are filled in."""
     here = w.jobs.folder / "readme"
-    (here / "members").mkdir(parents=True)
-    shutil.copy(w.jobs.folder / "member", here / "model")
-    for n in range(1, 101):
-        (here / "members" / f"{n}.nml").write_text(f"{1000 + n}\n")
+    logs, example = here.parent, here / "examples/first"
+    shutil.copytree(PROJECT / "examples/first/winds", example / "winds")
+    for name in ("model", "members.csv", "wind.txt"):
+        shutil.copy(PROJECT / "examples/first" / name, example)
     text = (PROJECT / "README.md").read_text().replace("go run ./cmd/twinstep", "twinstep") + (PROJECT / "docs/getting-started.md").read_text()
-    commands = [line.strip().split(" #")[0].strip() for line in text.splitlines() if re.match(r" {4}(twinstep |export |M=)", line)]
+    typed = [line.strip().split(" #")[0].strip() for line in text.splitlines() if re.match(r" {4}(twinstep|export|cd|cat) ", line)]
+    commands = list(dict.fromkeys(typed))  # both pages begin alike
     script, live_jobs = [], w.jobs.folder / "live.jsonl"
     live_jobs.write_text("".join(json.dumps({"name": f"j{n}", **ocean(n, 4_000_000_000)}) + "\n" for n in range(2000)))
     for n, command in enumerate(commands):
@@ -356,10 +357,10 @@ def readme(w):
         if "twinstep cancel" in command:
             script.append(f"twinstep submit {live_jobs} --batch live")
         if command.endswith("&") or re.match("twinstep (dashboard|worker --token-file)", command):
-            script.append(f"{filled.rstrip('&')} &>> ../{n}.log & sleep 5; kill -0 $!")
+            script.append(f"{filled.rstrip('&')} &>> {logs}/{n}.log & sleep 5; kill -0 $!")
         else:
-            script.append(f"{{ {filled}; }} 2>> ../{n}.log")
-        script.append(f"echo $? > ../{n}.status")
+            script.append(f"{{ {filled}; }} 2>> {logs}/{n}.log")
+        script.append(f"echo $? > {logs}/{n}.status")
         if "twinstep pause" in command:
             script.append("twinstep cancel live")
         if command.startswith("twinstep exec --out runs"):
@@ -369,10 +370,20 @@ def readme(w):
     with open(w.folder / "shell.log", "w") as log:
         subprocess.run(["bash", "-c", "\n".join(script)], cwd=here, env=env, stdout=log, stderr=log, stdin=subprocess.DEVNULL, timeout=900)
     for n, command in enumerate(commands):
-        said = (here.parent / f"{n}.log").read_text(errors="replace")[-300:]
-        w.expect("D62", f"the status of `{command}`, which said {said!r}", int((here.parent / f"{n}.status").read_text()), 0)
-    for folder, times in [("runs", 1), ("night2", 4)]:
-        saved = {path.parent.name: int(path.read_text()) for path in here.glob(f"{folder}/[0-9]*/result.nc")}
-        w.expect("D62", f"members of {folder} that are missing or wrong", [n for n in range(1, 101) if saved.get(str(n)) != times * (1000 + n)], [])
-    w.expect("D62", "the outputs of the sweep", len(list(here.glob("outputs/[!.]*"))), 20)
+        said = (logs / f"{n}.log").read_text(errors="replace")[-300:]
+        w.expect("D62", f"the status of `{command}`, which said {said!r}", int((logs / f"{n}.status").read_text()), 0)
+    members = [(n, 3, [f"runs/{n}", f"night2/{n}"]) for n in range(1, 101)] + [(1, wind, [f"windy/{wind}"]) for wind in (0, 5, 20)]
+    members += [(1, 0, ["rows/calm"]), (2, 5, ["rows/breeze"]), (3, 20, ["rows/gale"])]
+    wrong = []
+    for n, (seed, wind, nights) in enumerate(members):
+        bare = logs / f"bare-{n}"
+        bare.mkdir()
+        (bare / "wind.txt").write_text(f"{wind}\n")
+        for night in nights:
+            subprocess.run([example / "model", str(seed)], cwd=bare, check=True, stdout=subprocess.DEVNULL)
+            saved = example / night / "track.txt"
+            if not saved.exists() or saved.read_text() != (bare / "track.txt").read_text():
+                wrong.append(night)
+    w.expect("D62", "members that are missing, or differ from a bare run", wrong, [])
+    w.expect("D62", "the outputs of the sweep", len(list(example.glob("outputs/[!.]*"))), 20)
     w.record.add("finished")

@@ -18,6 +18,8 @@ for platform; do
 	go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/$name/" ./cmd/twinstep
 	deploy/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES"
 	cp -R LICENSE README.md CHANGELOG.md SECURITY.md docs "$stage/$name"
+	mkdir -p "$stage/$name/examples/first"
+	cp -R examples/first/{model,members.csv,wind.txt,winds} "$stage/$name/examples/first"
 	[[ $platform != linux/* ]] || cp -R deploy/{join.sh,nginx,systemd,prometheus,slurm,kubernetes,Containerfile} "$stage/$name"
 	tar -czf "$out/$name.tar.gz" -C "$stage" "$name"
 	echo "$out/$name.tar.gz"

@@ -1,4 +1,4 @@
-/* member: the ./model of the README's commands.
+/* member: a small model with an input and a restart.
  *
  *   member [SEED]
  *

@@ -41,7 +41,7 @@ func TestTheArchivesAreThoseOfTheReleases(t *testing.T) {
 	}
 	slices.Sort(want)
 	if got, _ := filepath.Glob(filepath.Join(releasedDir, "*.zip")); !slices.Equal(got, want) {
-		t.Errorf("the archives are %q, and format.Releases needs %q: see docs/upgrading.md", got, want)
+		t.Errorf("the archives are %q, and format.Releases needs %q: see docs/internals/formats.md", got, want)
 	}
 }
 
@@ -54,7 +54,7 @@ func TestAVersionThatTheChangelogNamesIsListedAsARelease(t *testing.T) {
 	newest := string(regexp.MustCompile(`(?m)^## (.*)$`).FindSubmatch(changelog)[1])
 	last := format.Releases[len(format.Releases)-1]
 	if last.Release = ""; last != format.Current && newest != "Unreleased" {
-		t.Errorf("%s has a new format: list and keep this version as docs/upgrading.md says", newest)
+		t.Errorf("%s has a new format: list and keep this version as docs/internals/formats.md says", newest)
 	}
 }
 

@@ -161,7 +161,7 @@ say which threads share a core). Three runs of each. BOINC 8.3.0, with quorum 2 
 | 4 of the 12 share one fault: wrong results accepted, of 30 | 0, 3, 1 | 7 | |
 | the same: honest workers blamed | 0, 0, 0 | 3 | |
 
-With the built-in Go model, **twinstep was slower than BOINC** on long runs, stock or tuned. With the C model at 9acb73e it was about as fast as a tuned BOINC when it paired as BOINC does ([it is not now](../../docs/performance.md#against-the-limits)), and slower when it pairs blind. The host was quiet, where the Go model accounts for about half of the excess; on a busy
+With the built-in Go model, **twinstep was slower than BOINC** on long runs, stock or tuned. With the C model at 9acb73e it was about as fast as a tuned BOINC when it paired as BOINC does ([it is not now](../../docs/performance.md)), and slower when it pairs blind. The host was quiet, where the Go model accounts for about half of the excess; on a busy
 one, `c551e04` had 1.05 to 1.13. Two faulty owners who are paired, and agree, are
 [beyond what twinstep can catch](../../docs/internals/threat-model.md) without a trusted share. It accepts fewer of their results than BOINC, since each
 is convicted as soon as it meets an honest worker.

@@ -87,7 +87,7 @@ A program with 270 MiB of libraries waits about 10 s for its first run, on busy 
 
 ## On the final code
 
-All at 3e35aad, in one set of 142 VMs. [Performance](../../docs/performance.md#against-the-limits) has every ratio. We made each run once as planned, and repeated none.
+All at 3e35aad, in one set of 142 VMs. [Performance](../../docs/performance.md) has every ratio. We made each run once as planned, and repeated none.
 
 **The night on 100 VMs missed its limit by a hair:** 232.2 s, for an ideal of 192.8. It had been 1.42 uncorrected, and is now 1.21. The five cheats shared the cores of honest workers.
 

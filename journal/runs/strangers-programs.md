@@ -1,6 +1,6 @@
 # An independent trial of ordinary programs
 
-Someone who had not written twinstep read only the README, [port your model](../../docs/port-your-model.md) and [files](../../docs/files.md),
+Someone who had not written twinstep read only the README, [port your model](../../docs/port-your-model.md) and [files](../../docs/ensembles.md),
 and then ran programs that nobody had tried before. **All but the last section was seen on 16fb52f.**
 
 Each case is one `twinstep exec` with no token, and nearly all have two or three members. In most, the later members run longer than the first, or take other paths.

@@ -3,7 +3,7 @@
 //
 // What a release has stored, every later one reads. But processes of two versions never
 // work together, and a worker is judged only by the rules that it ran under: by other
-// rules, honest work looks just like a fault. docs/upgrading.md says how to change a format.
+// rules, honest work looks just like a fault. docs/internals/formats.md says how to change a format.
 package format
 
 import (

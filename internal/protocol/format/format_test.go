@@ -73,7 +73,7 @@ func TestNoReleasedFormatChanges(t *testing.T) {
 		switch recorded, _ := os.ReadFile(file); {
 		case string(recorded) == line:
 		case released:
-			t.Errorf("version %s of the %s has been released, and has changed. Undo that, or raise its number as docs/upgrading.md says.", version, c.name)
+			t.Errorf("version %s of the %s has been released, and has changed. Undo that, or raise its number as docs/internals/formats.md says.", version, c.name)
 		case *record:
 			must(0, os.WriteFile(file, []byte(line), 0o666))
 		default:

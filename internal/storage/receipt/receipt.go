@@ -1,6 +1,6 @@
 // Package receipt writes and verifies receipts, which show with no cluster at hand how
 // a job or a whole batch ended, and the signed checkpoints of the log that they are proved against.
-// docs/receipts.md describes the formats.
+// docs/internals/receipts.md describes the formats.
 package receipt
 
 import (

@@ -47,7 +47,7 @@ func outcome(test, symptom, printed string, failed bool) string {
 	case failed:
 		return fmt.Sprintf("FAILED IN ANOTHER WAY, so it was not tested: its test never said %q", symptom)
 	case strings.Contains(printed, "--- PASS: "+test+" "):
-		return "NO LONGER SHOWS: if it is fixed, take the mark off its test, and its row out of docs/known-issues.md"
+		return "NO LONGER SHOWS: if it is fixed, take the mark off its test, and its row out of docs/internals/open-bugs.md"
 	default:
 		return "WAS NOT TESTED: its test was skipped"
 	}
