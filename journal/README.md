@@ -277,6 +277,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 
 | decision | what decided it |
 | --- | --- |
+| [The manual is by task, and the rules are apart](the-manual.md) | Users had 71,000 words in 37 pages, and now have about 14,000. |
 | [Each part of a node declares what it needs](packages.md) | One package of 4,070 lines became parts of at most 1,200. |
 | [Eight folders, and a test of their imports](floor-plan.md) | There had been 23 side by side. This entry also lists the old names that early entries use. |
 | [Chunks and packs live together, and there is one kind of pack](one-kind-of-pack.md) | Without the worker's shared trace files, a load drill took 73 to 74 s of processor time, against 75 to 96. |
