@@ -13,7 +13,7 @@ The README's first ensemble ran a `./model` that a fresh clone did not have. Its
 | Move the 13 pages of rules to a subfolder | 40,785 | This was the first step. It left the users' pages as they were. |
 | Also move the longest users' pages whole | any number | It meets the count, and helps nobody. Not tried. |
 | Delete the rare cases | about 14,000 | They are true, and many are promises that `check/` tests. Whoever meets one needs it. Not tried. |
-| **Write the users' pages anew, and keep the rare cases as rules** | **14,127** | Chosen. |
+| **Write the users' pages anew, and keep the rare cases as rules** | **14,143** | Chosen. |
 
 A sentence stayed in the manual if a user would act on it before anything has gone wrong, or must act on it in an emergency. If a command prints the remedy itself, the manual says little.
 The other sentences went to a page of `docs/internals` about their mechanism, mostly in their old words. So `exec.md` there has the rare cases of `files.md` and `port-your-model.md`, and `rollback.md` those of `recovery.md`.
@@ -25,7 +25,7 @@ The counts are those of `wc -w`, which counts a table's bars too.
 | | before | after |
 | --- | --- | --- |
 | pages directly in `docs/` | 37 | 23 |
-| their words | 71,445 | 14,127 |
+| their words | 71,445 | 14,143 |
 | words in `docs/internals` | 0 | 52,092 |
 | port your model | 2,888 | 1,271 |
 | recovery | 3,346 | 1,174 |
@@ -41,7 +41,7 @@ The counts are those of `wc -w`, which counts a table's bars too.
 ## How we looked for losses
 
 - A script took the 234 commands in the pages, and looked up each subcommand and flag in `--help`. All were there.
-- Another listed each word in backquotes that the old pages had and the new ones lacked. There were 22. Six were facts that a user needs, such as `--interchangeable=false` and the field `run_time`, and went back in.
+- Another listed each word in backquotes that the old pages had and the new ones lacked. There were 22. Seven were facts that a user needs, such as `--interchangeable=false` and the field `run_time`, and went back in.
   That finds lost names, and not lost sentences.
 - `docs/performance.md` dropped the column of rooflines, a few rows that newer ones replace, and the accounts of each run. Its links lead to those.
 
