@@ -21,6 +21,14 @@ func (p *Process) Translate(tallied bool) *image.Translator {
 	return p.translator
 }
 
+// TranslateFromAlarm is for a process that has stopped for its alarm, at any instruction. Its count then falls, but never stops it.
+func (p *Process) TranslateFromAlarm() *image.Translator {
+	if p.translator == nil { // or else it is on a detour, and may be about to store its count
+		p.Translate(false).Allow(image.NeverReached)
+	}
+	return p.Translate(false)
+}
+
 // StopTranslating makes the process run its own code again. It must not have stopped for its alarm.
 func (p *Process) StopTranslating() { p.translator, p.detourEnd = nil, 0 }
 

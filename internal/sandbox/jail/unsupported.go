@@ -54,6 +54,7 @@ func (*Process) DropCopies()                                  {}
 func (*Process) CopiedBytes() uint64                          { return 0 }
 func (*Process) OwnTime() time.Duration                       { return 0 }
 func (*Process) Translate(bool) *image.Translator             { return nil }
+func (*Process) TranslateFromAlarm() *image.Translator        { return nil }
 func (*Process) StopTranslating()                             {}
 func (*Process) Alive() bool                                  { return false }
 func (*Process) Close()                                       {}

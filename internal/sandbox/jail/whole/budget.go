@@ -35,6 +35,8 @@ type share struct {
 	counts     bool
 	doublings  int
 	began      time.Duration // its own time, if that is wanted
+	// bound is nil unless it runs at full speed, and must not pass a limit on instructions.
+	bound *bound
 
 	given, spent int64
 }

@@ -87,6 +87,8 @@ func (l *lane) advance() {
 			if l.err = l.kernel.Call(&p.Regs); l.err == nil && l.goesOn() {
 				continue
 			}
+		case stop == jail.Alarm && b.current.bound != nil && b.current.bound.goesOn():
+			continue
 		case stop == jail.Trap && !b.mayTrap(p):
 			l.err = p.strayTrap()
 		case stop == jail.Trap:

@@ -27,9 +27,9 @@ import (
 // All depend on the state alone. But instructions can be counted only in translation, which is
 // slow. So a step first runs at full speed, and is timed. No processor runs more than
 // mostInstructionsPerNanosecond. If the step has ended soon enough, it therefore cannot have reached
-// the last limit, and its state is right. If not, the process goes back to the last state that
-// it can rebuild, and takes the step again in translation. The clock thus decides only how a
-// machine computes a state, and never which state it computes.
+// the last limit, and its state is right. A slow step goes on in translation (see bound.go). If it may still have
+// reached the limit, the process goes back to the last state that it can rebuild, and takes the whole step
+// again in translation. The clock thus decides only how a machine computes a state, and never which state it computes.
 //
 // Steps change a program's result only if it runs for long, and minds the time or the order of its threads. See work.go.
 
@@ -137,6 +137,15 @@ type origin struct {
 	// state is nil for the start of a run. If that is the second, again is what the first has left.
 	state []byte
 	again *kernel.SecondRun
+	// limited has the later steps that the limit on instructions has ended. At full speed they would run on.
+	limited map[uint64]bool
+}
+
+func (o *origin) noteLimited(step uint64) {
+	if o.limited == nil {
+		o.limited = map[uint64]bool{}
+	}
+	o.limited[step] = true
 }
 
 // named is the last state after the origin that has been given a digest, if there is one.
@@ -147,16 +156,16 @@ type named struct {
 
 // runPaced takes the step after the header's state.
 func (m *instance) runPaced() error {
-	steps := m.Steps
+	steps, began := m.Steps, time.Now()
 	err := m.attempt()
 	if errors.Is(err, errTooLong) {
 		if err = m.rebuild(steps); err == nil {
-			// One slow step should not slow all the rest. But to go back can cost as much as the
-			// run so far, so the instance waits much longer each time before it tries again.
-			const timesLonger = 8
-			m.caution = timesLonger * max(m.caution, 1)
-			m.translateFor = m.caution
+			// One such step says nothing of the rest. But to go back can cost as much as the run so far. So each
+			// further time, the instance stays in translation for one more multiple of what it has just lost.
+			caution := time.Duration(m.wentBack) * time.Since(began)
+			m.translateFor = 1
 			err = m.attempt()
+			m.wentBack, m.cautiousUntil = m.wentBack+1, time.Now().Add(caution)
 		}
 	}
 	if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime {
@@ -178,7 +187,7 @@ func (m *instance) attempt() error {
 }
 
 // rebuild brings the instance to the state after this many steps, which it has been in before.
-// The meters ended each of those steps, so they need not be timed.
+// It knows which of those steps the meters ended, so none need be timed.
 //
 // A hidden instruction may draw another number this time. The trace would then leap from one run to another, at a step
 // in which no check finds anything. So the way must lead through the last state that the trace has a digest of. A draw
@@ -234,6 +243,7 @@ func (m *instance) returnTo(o origin) error {
 	if err := m.reboot(); err != nil {
 		return err
 	} else if o.state != nil {
+		defer func() { m.origin = o }() // a restore forgets the steps after it
 		return m.Restore(bytes.NewReader(o.state))
 	} else if o.again != nil {
 		m.Steps, m.kernel.Again = o.again.Steps, o.again

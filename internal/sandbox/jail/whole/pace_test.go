@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // loops is testdata/loops.c, with the meters of a trial of its path "wider".
@@ -376,4 +377,47 @@ func FuzzTranslation(f *testing.F) {
 		addr := jailtest.CodeAddr + uint64(len(before)) + uint64(offset/2)
 		endOf(t, code, Pace{Meters: []image.Meter{{Addr: addr, Weight: 1000, Unrolled: offset%2 == 0}}, Step: quickPace.Step})
 	})
+}
+
+// Each of its instructions takes tens of microseconds, as a page fault does on a slow host.
+func TestAStepOfFewButSlowInstructionsIsNotTakenAgain(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	jailtest.Require(t, jail.Probe())
+	const code = "\xbb\x00\x00\x14\x00" + // mov $turns, %ebx
+		"\x48\x8d\xbc\x24\x00\x00\xff\xff\xb9\x00\x00\x01\x00\xf3\xaa" + // again: lea -65536(%rsp), %rdi; mov $65536, %ecx; rep stosb
+		"\x83\xeb\x01\x75\xec\x31\xff\xb8\xe7\x00\x00\x00\x0f\x05" // sub $1, %ebx; jnz again; exit_group(0)
+	// A host that stands still for most of a step's patience does send it back.
+	for range 10 {
+		m := startCode(t, code, image.Meter{Addr: jailtest.CodeAddr + 13, Weight: 5})
+		m.build.Pace = Pace{}
+		first := m.lane.running
+		if err := finish(m); err != nil || !m.image.HasMeters() {
+			t.Fatal(err)
+		} else if m.lane.running == first {
+			return
+		}
+	}
+	t.Error("it went back each time")
+}
+
+// The way back leads through a step that only the limit on instructions has ended.
+func TestGoingBackEndsEachStepWhereItEndedBefore(t *testing.T) {
+	t.Parallel()
+	p := fitLoops(t).load()
+	for _, fromCheckpoint := range []bool{false, true} {
+		m := start(t, p, newJob(chunk.Map{}, "tight", "8000000"))
+		if must(0, m.Step()); fromCheckpoint {
+			save(t, m)
+		}
+		for !m.lane.running.Counted {
+			must(0, m.Step())
+		}
+		want := m.Fingerprint()
+		for range 2 {
+			if m.translateFor = 0; m.rebuild(m.Steps) != nil || m.Fingerprint() != want {
+				t.Fatal("it has come to another state")
+			}
+		}
+	}
 }

@@ -191,7 +191,7 @@ func TestARankThatLeavesItsMetersSendsAllBack(t *testing.T) {
 	for counted.translateFor = math.MaxInt; !timed.Exited; {
 		if err := errors.Join(step(timed), step(counted)); err != nil || timed.Fingerprint() != counted.Fingerprint() {
 			t.Fatalf("state %d differs: %v", timed.Steps, err)
-		} else if timed.lane.running.Counted && timed.caution > 0 {
+		} else if timed.lane.running.Counted && timed.wentBack > 0 {
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -48,7 +49,8 @@ func (m *instance) spendBudget(pace Pace, steps uint64, timed bool) error {
 	length := pace.budget(steps, busyBytes)
 	patience := pace.patience(length, m.image.MemoryBytes)
 	work, instructions := pace.instructions(length), mostInstructionsPerNanosecond*patience.Nanoseconds()
-	isCautious, mindsTime := m.translateFor > 0, m.lane.kernel.MindsTime()
+	isCautious := m.translateFor > 0 || m.origin.limited[m.Steps] || timed && time.Until(m.cautiousUntil) > length
+	mindsTime := m.lane.kernel.MindsTime()
 	m.translateFor = max(m.translateFor-1, 0)
 	checksMeters := func(s *share) bool {
 		return !s.counts && ((steps+1)%stepsPerCheck == 0 || mindsTime && s.needsExcess())
@@ -63,13 +65,14 @@ func (m *instance) spendBudget(pace Pace, steps uint64, timed bool) error {
 			s.translator = s.Translate(false)
 			s.translator.Allow(instructions)
 		} else if s.StopTranslating(); timed {
-			s.Alarm = s.OwnTime() + patience
+			s.bound = newBound(s.Process, patience)
 		}
 	}
 	b.finish = func(s *share) error {
-		alarm := s.Alarm
-		if s.Alarm = 0; alarm != 0 && s.OwnTime() > alarm {
+		if s.Alarm = 0; s.bound != nil && !s.bound.holds() {
 			return errTooLong
+		} else if s.Counted && !s.counts {
+			m.origin.noteLimited(m.Steps)
 		}
 		own := uint64(s.spent)
 		if checksMeters(s) {

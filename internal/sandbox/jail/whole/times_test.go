@@ -32,7 +32,7 @@ func TestASecondRunHasTheSameStatesHoweverTheyAreReached(t *testing.T) {
 				if way == "restored" {
 					state := save(t, m)
 					err = errors.Join(m.reboot(), m.Restore(bytes.NewReader(state)))
-				} else if way == "rebuilt" && m.kernel.Again != nil && m.runSteps() < 3 && !m.lane.running.Counted {
+				} else if way == "rebuilt" && m.kernel.Again != nil && m.runSteps() < 3 {
 					err = m.rebuild(m.Steps)
 				}
 				if err = errors.Join(err, step(m)); err != nil {

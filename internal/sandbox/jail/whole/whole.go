@@ -180,9 +180,11 @@ type instance struct {
 	origin     origin
 	named      named
 	rebuilding bool
-	// translateFor is how many more steps are taken in translation, and caution is how many that was at first.
-	translateFor, caution int
-	stepBegan             time.Duration // what had elapsed before the last step
+	// translateFor is how many more steps are taken in translation. So are those that should end before cautiousUntil.
+	translateFor  int
+	cautiousUntil time.Time
+	wentBack      int           // how often a step has been taken again
+	stepBegan     time.Duration // what had elapsed before the last step
 }
 
 func (m *instance) Step() error {
