@@ -101,6 +101,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [An unmodified model's state is its whole process](unmodified-models.md) | 19 s against 103 s for restart segments. |
 | [Count a function's calls with a stub](counting-calls.md) | 1.98 s against 15 s for a breakpoint. |
 | [Cut steps with a few meters, and a translator behind them](automatic-steps.md) | 1.08 for MITgcm, against 1.76 for counting every block. |
+| [A slow step goes on in translation](slow-steps.md) | Time cannot tell a slow host from a program that passes no meter, but a count of the rest can. |
 | [Clear nothing between steps, and check a golden trace](same-everywhere.md) | One Fortran program had given three answers, by the length of its steps. |
 | [Replace approximate instructions](approximate-instructions.md) | A liar was convicted in 8 disputes of 8, where it had got 20 drifts. |
 | [An unknown system call fails the job by name](system-calls.md) | A faked error had made `qsort` give another sum, which was accepted. |

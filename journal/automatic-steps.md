@@ -107,7 +107,7 @@ These attempts found nothing:
 - A program that spends all its time in one very short recursive function has no cheap place for a meter, and takes 1.8 to 1.9 times as long.
 - The first step on an unmetered path is long, so these builds get a limit of 10 minutes or more on a step. That is also how long a hostile state can keep the referee busy.
 - A step that takes over six times its budget and half a second more is taken again, after a replay from the last checkpoint. That can double a short job. A machine that is
-  much slower than the trial's ends up in translation for good.
+  much slower than the trial's ends up in translation for good. ([Since changed.](slow-steps.md))
 - Meters that run up to 16 times ahead are not corrected, and make commitment that much dearer until the steps have grown.
 - Code that the trial never ran must get through 64 instructions for each nanosecond of the step's patience, within the limit on a step. Slow code, such as a long chase of pointers, may not. The job then fails, and says to raise `--step-limit`.
 - A system call counts as 32,768 instructions, so the argument needs each to cost its process 0.5 µs. It cost 11 µs on our VMs, and we have not measured it without one.

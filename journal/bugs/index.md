@@ -570,6 +570,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 
 ## One rule had two copies, or a path lacked it
 
+- [Going back ran past the end of a step that the limit on instructions had ended](b5-jail-1-going-back-ran-past-a-limit.md)
 - [`audit` gave up while a lost input was being computed again](audit-1-ends-while-a-start-is-rebuilt.md)
 - [A colleague's `job --out` failed in a folder that was shared later](b2-again-9-record-from-before-a-folder-was-shared.md)
 - [The environment of a dropped `exec --root` was never deleted](b2-bytes-9-dropped-root-is-never-deleted.md)
@@ -964,6 +965,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 
 ## A wall clock was believed
 
+- [A slow host was taken for a program that passes no meter](b5-jail-2-slow-host-was-taken-for-no-meter.md)
 - [One pause of a node made it wait many times too long for a lost worker](b2-flaky-3-pause-of-a-node-lengthens-every-wait.md)
 - [A machine that was leaving could still be given its own run again](b2-flaky-7-leaving-machine-is-its-own-heir.md)
 - [A node with a fast clock deleted the bucket's only copy of an output](b2-known-5-fast-clock-deletes-an-output.md)

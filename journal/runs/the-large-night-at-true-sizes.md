@@ -60,7 +60,7 @@ Twelve of the 14 were among the 22 first runs, when all machines took their 4 Gi
 We read the cause from the code, and have not reproduced it. A step that outlasts its patience is taken again from the last state that can be rebuilt, which here is the start. `runPaced` in `jail/whole/pace.go` then translates the next eight steps.
 That is little when a step has 20 ms. Here a step has about 25 s, and only three to five were left. The results were right.
 
-**What to try.** Count that caution in time, not in steps. And do not count page faults against the patience, as [the trial already does not](../large-states.md#the-length-of-a-step). Neither is built.
+**What to try.** Count that caution in time, not in steps. And do not count page faults against the patience, as [the trial already does not](../large-states.md#the-length-of-a-step). [Another way was built since.](../slow-steps.md)
 
 **The usual 1.27** is far from the [1.9% that hashing costs](../large-states.md#stretches), and we have not split it. Fixed costs weigh much in a run of two minutes: the model reads its 1 GB with `getc`, and fills 4 GiB.
 `program add` found 41 s against 18 s for a run that does little else. That difference is 23 s of the 31. The bare runs came before the night, and the hosts are shared.
