@@ -13,7 +13,7 @@ The README's first ensemble ran a `./model` that a fresh clone did not have. Its
 | Move the 13 pages of rules to a subfolder | 40,785 | This was the first step. It left the users' pages as they were. |
 | Also move the longest users' pages whole | any number | It meets the count, and helps nobody. Not tried. |
 | Delete the rare cases | about 14,000 | They are true, and many are promises that `check/` tests. Whoever meets one needs it. Not tried. |
-| **Write the users' pages anew, and keep the rare cases as rules** | **14,143** | Chosen. |
+| **Write the users' pages anew, and keep the rare cases as rules** | **14,123** | Chosen. |
 
 A sentence stayed in the manual if a user would act on it before anything has gone wrong, or must act on it in an emergency. If a command prints the remedy itself, the manual says little.
 The other sentences went to a page of `docs/internals` about their mechanism, mostly in their old words. So `exec.md` there has the rare cases of `files.md` and `port-your-model.md`, and `rollback.md` those of `recovery.md`.
@@ -25,13 +25,13 @@ The counts are those of `wc -w`, which counts a table's bars too.
 | | before | after |
 | --- | --- | --- |
 | pages directly in `docs/` | 37 | 23 |
-| their words | 71,445 | 14,143 |
-| words in `docs/internals` | 0 | 52,092 |
+| their words | 71,445 | 14,123 |
+| words in `docs/internals` | 0 | 52,048 |
 | port your model | 2,888 | 1,271 |
 | recovery | 3,346 | 1,174 |
-| known issues | 3,917 | 617 |
+| known issues | 3,917 | 597 |
 | performance | 2,926 | 1,320 |
-| the changelog | 6,796 | 2,213 |
+| the changelog | 6,796 | 2,222 |
 | the README | 1,195 | 1,070 |
 
 **The total has hardly shrunk.** The gain is that a user reads a fifth of it. The pages of rules lost their repetition and their worst paragraphs, and are still dense.
