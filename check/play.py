@@ -6,6 +6,7 @@ import signal
 import sys
 from pathlib import Path
 
+import continuity  # noqa: F401
 import guards  # noqa: F401
 import hosts  # noqa: F401 (importing registers the scenarios)
 import known
