@@ -36,7 +36,7 @@ def lacking(old: Any, new: Any, values: bool, place: str = "") -> Iterator[str]:
 
 
 def replies(w: World) -> dict[str, Any]:
-    notes = {command: {"batch": command.split()[1]} if command.startswith(("results", "report")) else {} for command in LASTING + PASSING}
+    notes: dict[str, dict[str, Any]] = {command: {"batch": command.split()[1]} if command.startswith(("results", "report")) else {} for command in LASTING + PASSING}
     return {command: w.call(*command.split(), "--json", **about)["lines"] for command, about in notes.items()}
 
 
@@ -82,6 +82,7 @@ def by_the_book(w: World, release: str) -> None:
     until("the workers are back", lambda: sum(line["state"] != "offline" for line in w.read("workers")) == len(before["workers"]))
 
     after = replies(w)
+    staged("the release answered", all(before[command] for command in before if command != "alarms"))
     for command_line in before:
         w.expect("D245", f"what `{command_line} --json` no longer says", list(lacking(before[command_line], after[command_line], command_line in LASTING))[:9], [])
     check_proofs(w, release, proofs)
