@@ -399,6 +399,7 @@ def a_priority_lasts_and_counts(h):
 @rule
 def logs_are_right_or_marked_unverified(h):
     running = {e["logs_began"] for e in h.all("still-running")}
+    with_recalls = {line["batch"] for call in h.calls("status") for line in call["lines"] if line["recalls"]}
     for call in h.calls("logs"):
         job = call["batch"], call["job"]
         line, native = h.final.get(job, {}), h.truth[job]["printed"]
@@ -408,6 +409,8 @@ def logs_are_right_or_marked_unverified(h):
             out, err = call["printed"]  # err also has twinstep's own remarks
             marked = all(text.startswith("[unverified]") for text in out.splitlines()) \
                 and not set(err.splitlines()) & set(native[1].splitlines())
+            if marked and "It is recalled" in err and call["batch"] in with_recalls:  # its lines must still be the true ones
+                out, err = [text.replace("[unverified] ", "") for text in (out, err)]
             right = out == native[0] and native[1] in err
             if call["began"] in running:
                 yield marked, f"{job} had not ended, and a line is not marked: {call['printed']}"
