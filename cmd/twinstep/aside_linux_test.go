@@ -213,6 +213,7 @@ func TestARunIsSetAsideThoughTheDiskHasNoRoomToSaveIt(t *testing.T) {
 
 func TestADisputeOnAFullMachineSetsItsRunAside(t *testing.T) {
 	c := newCrowding(t, 1, "")
+	c.replays(false)
 	c.begin("disputed", 1, 0, 40)
 	c.await("disputed", "a root", hasRoot)
 	c.begin("endless", 1, 0, 1e9)

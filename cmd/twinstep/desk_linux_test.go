@@ -74,6 +74,11 @@ func (d *desk) hire(misbehave string, owners ...string) *desk {
 	return d
 }
 
+func (d *desk) replays(allow bool) *desk {
+	d.must(d.AllowReplays(d.t.Context(), allow))
+	return d
+}
+
 func (d *desk) staffed() *desk { return d.hire("", "ada", "bob") }
 
 // A typed is a line that a shell is running in the desk's folder.

@@ -15,7 +15,6 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
@@ -32,11 +31,7 @@ func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
 	must(err)
 	defer cluster.Stop()
 	c := cluster.Client
-	// A trusted replay would rightly overtake so slow a run.
-	must(cluster.Until(ctx, "the node's pool to be drained", func() (bool, error) {
-		_, err := c.TakeAction(ctx, config.PoolName(1), pb.Action_ACTION_DRAIN)
-		return err == nil, nil
-	}))
+	must(cluster.AllowReplays(ctx, false))
 	token, err := c.AddOwner(ctx, client.Owner{Name: "leaver", Slots: new(uint32(32))})
 	must(err)
 	leaver := exec.CommandContext(ctx, "twinstep", "worker", "--name", "leaver", "--slots", "1", "--token", token,

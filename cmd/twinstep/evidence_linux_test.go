@@ -28,7 +28,7 @@ echo '{"name": "run", "program": "large", "files": ["table", "forcing"]}' >jobs`
 func TestAnOwnerGetsSmallEvidenceOfALargeState(t *testing.T) {
 	for _, absent := range []bool{false, true} {
 		t.Run(fmt.Sprint("absent=", absent), func(t *testing.T) {
-			d := newDesk(t)
+			d := newDesk(t).replays(false)
 			eve, err := d.AddWorker(t.Context(), local.Worker{Name: "eve", Owner: "eve", Slots: 1, Misbehave: "lie:step=12"})
 			d.must(err)
 			d.sh(0, largeModel+"\ntwinstep submit jobs --batch night")
@@ -36,7 +36,7 @@ func TestAnOwnerGetsSmallEvidenceOfALargeState(t *testing.T) {
 			if absent {
 				eve.Kill()
 			}
-			d.staffed().until("there is a verdict", func() bool { return strings.Contains(d.sh(0, "twinstep verdicts --json"), "eve") })
+			d.staffed().replays(true).until("there is a verdict", func() bool { return strings.Contains(d.sh(0, "twinstep verdicts --json"), "eve") })
 			var checkpoint struct{ CA string }
 			d.must(json.Unmarshal([]byte(d.sh(0, "twinstep wait night >/dev/null 2>&1; twinstep checkpoint --json 2>/dev/null")), &checkpoint))
 			verify := " >proof && env -u TWINSTEP_TOKEN twinstep verify proof --ca " + checkpoint.CA

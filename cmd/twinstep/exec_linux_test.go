@@ -37,7 +37,7 @@ func (d *desk) lastBatch() *pb.Batch {
 func rigged(t *testing.T, setUp, command string) *desk {
 	for range 10 {
 		d := newDesk(t)
-		d.until("the referee is drained", func() bool { return d.start("twinstep workers drain referee/node-1").status() == 0 })
+		d.replays(false)
 		d.hire("lie:seed=7,step=2000", "bonnie", "clyde").sh(0, setUp)
 		run, caught := d.start(command), false
 		d.until("the colluders are done or caught", func() bool {

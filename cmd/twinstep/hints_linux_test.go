@@ -20,6 +20,7 @@ func (l *loss) wantPiecesJoined(w *local.Process) {
 
 func TestACheckerWithIdleSlotsJoinsPiecesToTheNativeOutput(t *testing.T) {
 	l := newLoss(t, 3, true)
+	l.replays(false)
 	first := l.joinWithIdleSlots("north", "")
 	l.begin()
 	l.awaitStep(first, 1)
@@ -33,6 +34,7 @@ func TestACheckerWithIdleSlotsJoinsPiecesToTheNativeOutput(t *testing.T) {
 func TestALiarThatGivesHintsIsConvictedAtItsStep(t *testing.T) {
 	const step = 200
 	l := newLoss(t, 1, true)
+	l.replays(false)
 	liar := l.joinWithIdleSlots("north", "lie:step=200")
 	l.begin()
 	l.awaitStep(liar, 1)

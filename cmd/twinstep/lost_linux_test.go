@@ -92,7 +92,7 @@ func (l *loss) add(w local.Worker) *local.Process {
 	return p
 }
 
-// join is hire for a fleet that has lost a worker, and so will never all be online.
+// join is hire without the wait for the worker to enrol.
 func (l *loss) join(name, misbehave string) *local.Process {
 	return l.add(local.Worker{Name: name, Owner: name, Misbehave: misbehave})
 }
@@ -237,7 +237,7 @@ func TestALostRunIsReplayedIfItsFinisherFlipsABit(t *testing.T) {
 	l := newLoss(t, 1, false)
 	l.hire("faulty", fmt.Sprint("flip:step=", l.oceanSteps-100))
 	l.twinstep("workers", "trust", "faulty")
-	l.twinstep("workers", "drain", config.PoolName(1))
+	l.replays(false)
 	first := l.join("north", "")
 	l.begin()
 	l.awaitStep(first, 1)
@@ -246,7 +246,7 @@ func TestALostRunIsReplayedIfItsFinisherFlipsABit(t *testing.T) {
 	l.twinstep("owner", "add", "south", "--slots", "1000", "--interchangeable")
 	l.lose(first)
 	l.awaitJob("a finish", func(story *pb.GetJobResponse) bool { return len(story.Job.Attempts) == 3 })
-	l.twinstep("workers", "reinstate", config.PoolName(1))
+	l.replays(true)
 	l.expect("north is lost, south runs, faulty fails to finish, node replays")
 }
 
@@ -277,6 +277,7 @@ func TestALostRunIsFinishedUnderANewLeader(t *testing.T) {
 
 // spotFleet starts the first machine of an interchangeable owner, and returns the way to start its heir.
 func (l *loss) spotFleet(flags ...string) (first *local.Process, heir func() *local.Process) {
+	l.replays(false)
 	l.twinstep("owner", "add", "cloud", "--slots", "32", "--interchangeable")
 	first = l.add(local.Worker{Name: "spot-1", Owner: "cloud", Flags: flags})
 	l.begin()
@@ -336,6 +337,7 @@ func neverGiveUp(c *config.Config) {
 
 func TestALostWorkerThatHadNoticeGoesOnFromWhereItWas(t *testing.T) {
 	forBothKinds(t, func(t *testing.T, l *loss) {
+		l.replays(false)
 		first := l.add(local.Worker{Name: "north", Owner: "north", Flags: []string{"--grace", "2s"}})
 		l.begin()
 		warned := l.awaitStep(first, l.midway)

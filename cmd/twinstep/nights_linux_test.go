@@ -64,7 +64,7 @@ func TestTheLabsCopyOfALostOutputStaysWhereItIs(t *testing.T) {
 	for _, w := range d.Workers() {
 		w.Kill()
 	}
-	d.until("the referee is drained", func() bool { return d.start("twinstep workers drain referee/node-1").status() == 0 })
+	d.replays(false)
 	d.loseBlobs()
 	d.until("the output is known to be lost", func() bool {
 		d.start("twinstep results mon --out elsewhere").status()

@@ -67,6 +67,8 @@ func (s *site) hire(name, misbehave string) *local.Process {
 	return p
 }
 
+func (s *site) replays(allow bool) { s.must(s.AllowReplays(s.t.Context(), allow)) }
+
 // try runs a command as the operator, and returns all that it printed.
 func (s *site) try(args ...string) (string, error) {
 	output, err := s.command(args...).CombinedOutput()
@@ -169,12 +171,14 @@ func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
 	s := newSite(t, 3)
 	liar := s.hire("liar", "lie")
 	s.south.Kill() // so that the liar is in the first pair
+	s.replays(false)
 	caught := s.submit(&s.witness, "caught", 1, blobSide)
 	s.must(s.Until(t.Context(), "a verdict", func() (bool, error) {
 		err := s.witness.Look(t.Context(), s.Client, caught)
 		return len(caught.Last().Verdicts) > 0, err
 	}))
 	liar.Kill()
+	s.replays(true)
 	s.must(s.south.Start())
 	s.await(caught)
 	s.run("large", blobSide)

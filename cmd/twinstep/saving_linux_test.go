@@ -62,7 +62,7 @@ func TestARecalledOutputIsNeverShownAsFinal(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "twinstep sweep ocean 'nx=4 ny=4 seed={1..1} wind=100' --steps 5 | twinstep submit - --batch mon --wait && twinstep job mon seed=1 --out before")
 	d.sh(1, "twinstep results mon --json | grep recalled")
-	d.until("the referee is drained", func() bool { return d.start("twinstep workers drain referee/node-1").status() == 0 })
+	d.replays(false)
 	d.start("exec twinstep audit mon")
 	d.until("it is recalled", func() bool { return d.batches()[0].OpenRecalls+d.batches()[0].BlockedRecalls > 0 })
 	if said := d.sh(0, "twinstep results mon --json 2>/dev/null"); !strings.Contains(said, `"recalled":true`) {

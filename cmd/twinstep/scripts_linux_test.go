@@ -91,7 +91,7 @@ func TestAChildOfAScriptGetsTheLabsSettingOrFails(t *testing.T) {
 }
 
 func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {
-	d := newDeskOf(t, 3).hire("", "ada")
+	d := newDeskOf(t, 3).hire("", "ada").replays(false)
 	cheats := map[string]*local.Process{}
 	// The two may be drawn as a pair. If they then went wrong in one step, their job would rightly end as both-wrong.
 	// A run has about 32 steps, and a cheat takes any later one for the last.
@@ -114,7 +114,7 @@ func TestANightOfScriptsSurvivesALiarAFlipAndAKilledLeader(t *testing.T) {
 			return len(done) > 0
 		})
 	}
-	leader, err := d.Leader(t.Context())
+	leader, err := d.replays(true).Leader(t.Context())
 	d.must(err)
 	leader.Kill()
 	d.hire("", "bob")

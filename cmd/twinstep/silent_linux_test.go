@@ -12,7 +12,7 @@ import (
 func TestALiarThatNeverAnswersIsNamedInAnExecutable(t *testing.T) {
 	for _, misdeed := range []string{"flip:seed=3,step=2500", "lie:seed=7,step=5"} {
 		t.Run(misdeed, func(t *testing.T) {
-			d := newDesk(t)
+			d := newDesk(t).replays(false)
 			eve, err := d.AddWorker(t.Context(), local.Worker{Name: "eve", Owner: "eve", Slots: 1, Misbehave: misdeed})
 			d.must(err)
 			d.sh(0, "echo warm >forcing; twinstep program add model"+inDays+"-- ./model 0 forcing")
@@ -22,7 +22,7 @@ func TestALiarThatNeverAnswersIsNamedInAnExecutable(t *testing.T) {
 			d.must(err)
 			eve.Kill()
 
-			d.staffed().until("there is a verdict", func() bool { return strings.Contains(d.sh(0, "twinstep verdicts --json"), "eve") })
+			d.staffed().replays(true).until("there is a verdict", func() bool { return strings.Contains(d.sh(0, "twinstep verdicts --json"), "eve") })
 			var verdict struct {
 				ID, Kind string
 				Step     uint64

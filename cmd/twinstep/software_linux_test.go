@@ -73,13 +73,13 @@ func TestAJobHasAllOfAnImageAndNothingElse(t *testing.T) {
 }
 
 func TestEvidenceHasOnlyThePartsOfAnImageThatItsStepRead(t *testing.T) {
-	d := newDesk(t).hire("", "ada").hire("lie:seed=1", "liar")
+	d := newDesk(t).hire("", "ada").hire("lie:seed=1", "liar").replays(false)
 	run := d.start(imagesModel + "\n" + execInto + "runs --root ../image -- tides /opt/neap")
 	var verdict struct{ ID, Worker, Kind string }
 	d.until("the liar has a verdict", func() bool {
 		return json.Unmarshal([]byte(d.sh(0, "twinstep verdicts --json")), &verdict) == nil || run.hasEnded()
 	})
-	d.hire("", "bob")
+	d.replays(true).hire("", "bob")
 	run.exits(0)
 	d.must(json.Unmarshal([]byte(d.sh(0, "twinstep verdicts --json")), &verdict))
 	var checkpoint struct{ CA string }

@@ -79,7 +79,7 @@ func TestNoCommandPassesAnOutputWithAnAlarm(t *testing.T) {
 
 func TestExecLooksAgainAfterAComparisonThatOutlastsItsDownload(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.until("the referee is drained", func() bool { return d.start("twinstep workers drain referee/node-1").status() == 0 })
+	d.replays(false)
 	// It outlasts its trial, so its comparison comes later. Only outside the jail does a sleep take time.
 	d.sh(0, `echo 'void end(int s) { _exit(0); } int main() { signal(SIGUSR1, end); for (volatile long i = 0; i < 1L << 30; i++); sleep(600); }' | cc -w -include signal.h -include unistd.h -o naps -xc -`)
 	d.sh(0, "twinstep exec --clean-env --jail-only --out runs -- ./naps")

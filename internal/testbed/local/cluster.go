@@ -238,7 +238,23 @@ func (c *Cluster) leaderWith(ctx context.Context, what string, minFollowers int)
 	return leader, err
 }
 
-// Enrolled waits until every worker that was added has enrolled and connected.
+// AllowReplays drains or reinstates the nodes' own slots. On a busy machine, a trusted replay rightly takes the place of a
+// worker that is late. So a test allows none while it needs a job to be run by certain workers.
+func (c *Cluster) AllowReplays(ctx context.Context, allow bool) error {
+	action := pb.Action_ACTION_DRAIN
+	if allow {
+		action = pb.Action_ACTION_REINSTATE
+	}
+	done := 0
+	return c.Until(ctx, "the nodes' own slots to enrol", func() (bool, error) {
+		if _, err := c.Client.TakeAction(ctx, config.PoolName(done+1), action); err == nil {
+			done++
+		}
+		return done == len(c.Coordinators), nil
+	})
+}
+
+// Enrolled waits until every worker that was added, and has not been killed, has enrolled and connected.
 func (c *Cluster) Enrolled(ctx context.Context) error {
 	return c.Until(ctx, "every worker to enrol", func() (bool, error) {
 		online := map[string]bool{}
@@ -248,6 +264,6 @@ func (c *Cluster) Enrolled(ctx context.Context) error {
 			}
 			online[w.Worker.GetName()] = w.State != "offline"
 		}
-		return !slices.ContainsFunc(c.Workers(), func(p *Process) bool { return !online[p.Name] }), nil
+		return !slices.ContainsFunc(c.Workers(), func(p *Process) bool { return p.ID() != 0 && !online[p.Name] }), nil
 	})
 }

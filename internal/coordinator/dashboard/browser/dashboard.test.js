@@ -37,6 +37,7 @@ async function newPage(options) {
 }
 
 const see = (text, on = page) => on.getByText(text).first().waitFor();
+const referees = (action) => Promise.all([1, 2, 3].map((n) => cluster.do("workers", action, `referee/node-${n}`)));
 const follow = (name) => page.getByRole("link", { name, exact: true }).first().click();
 const titled = (name) => page.getByRole("heading", { level: 1, name }).waitFor();
 const rows = (n) => page.waitForFunction((n) => document.querySelectorAll(".card:not(.times) tbody tr").length === n, n);
@@ -107,11 +108,13 @@ test("a batch says why it waits, and moves on without a reload", async () => {
   await visit("batch", { batch: "first" });
   await see("No worker is online.");
   await page.locator(".times").getByText("No worker is online.", { exact: true }).waitFor();
+  await referees("drain"); // on a busy machine they would stand in for the second party
   await cluster.hire("fjord-1", "fjord-cloud");
   await see("Only one party is online.");
   await inspect("waiting");
   await cluster.hire("campus-7", "university");
   await see("Every job is accepted.");
+  await referees("reinstate");
   await follow(oddName);
   await titled(oddName);
   await see("on the word of fjord-cloud and university");
@@ -470,7 +473,6 @@ test("an alarm is shown above every page", async () => {
   await cluster.hire("b", "bonnie", "lie:seed=7,step=200000");
   await cluster.hire("c", "clyde", "lie:seed=7,step=200000");
   // A trusted replay would take the place of a liar that is late, and expose both.
-  const referees = (action) => Promise.all([1, 2, 3].map((n) => cluster.do("workers", action, `referee/node-${n}`)));
   await referees("drain");
   await cluster.submit("rigged", ["heist"], 400_000, "nx=4 ny=4");
   await cluster.do("wait", "rigged");
