@@ -41,3 +41,20 @@ No result was lost, other than those after a backup. Not tried: systemd, the rel
 - After a lost majority, the refusal tells the operator to ask the operator. Only the node's log names `operator.token`.
 - `report` offers to "replay a sample" with `--share 1`, which is all.
 - `timeline` said of each job in a batch of three that "it started late in the batch".
+
+## The pages of rules, against the code
+
+Afterwards the same reader compared `protocol.md`, `disputes.md` and `scheduling.md` with the code of 50725bd8. It read every constant of `internal/protocol`'s game, trace, referee, ledger and scheduler,
+most of `game` and `schedule/patience`, and the comments of `schedule/placement`. It ran nothing for this, and did not read the worker's side of an answer. No stated constant was wrong. These rules were:
+
+| the page said | the code |
+| --- | --- |
+| A pair needs a trusted replay if its workers have drifted, or its owners are doubted. | That holds only if both have. It also needs one for a doubted owner's faulty machine, and if one machine took steps of both runs. |
+| A job is given up after 64 attempts. | Also after 128 draws. It asks for a trusted replay after 16 of either, or 6 timeouts. |
+| A lapsed draw costs nothing. | Its workers lose no standing, but after four the party rests from that job. |
+| Suspicion comes from outages and give-backs, and fades with time. | A refuted root with no verdict earns twice an outage's. Each confirmed result takes a sixteenth away. |
+| A critical job waits a sixteenth of a run, or up to 15 s, for a worker that has gone. | At least 20 s, while its batch has jobs to start. |
+| A run times out after 10 s and half a run with no progress. | And the time of 12 steps. |
+| A worker that gets other states when it answers is silent. | Unless that is a retake. |
+| Only a running attempt or a root keeps a job from ending both-wrong. | So does a prefix. |
+| Only give-backs and failed answers say that a job cannot run. | So do three runs with one root that the referee cannot repeat. |
