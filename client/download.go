@@ -49,7 +49,7 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, from *h
 		origin := c.originIn(b)
 		// Small outputs come with the list, unless most are here already. A node refuses to list those that have been dropped.
 		request := &pb.ListResultsRequest{Batch: batch, Outputs: !from.hasFetched || b.DroppedMs != 0, Unended: true}
-		for jobs, err := range c.resultPages(ctx, request) {
+		for jobs, err := range c.resultPagesOf(ctx, b.Jobs, request) {
 			var ended []*pb.JobResult
 			if err == nil {
 				err = checkNames(jobs)

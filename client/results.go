@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -138,6 +139,21 @@ func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest
 			}
 		}
 		return r.GetResults(), r.GetNextPage(), err
+	})
+}
+
+// resultPagesOf is resultPages for a batch that is known to have so many jobs. A node lists a page on one core, which takes longer
+// than to check its outputs. So a large batch is listed in parts, several at once.
+func (c *Client) resultPagesOf(ctx context.Context, jobs uint32, request *pb.ListResultsRequest) iter.Seq2[[]*pb.JobResult, error] {
+	const atOnce, jobsEach = 6, 4096
+	if jobs <= jobsEach {
+		return c.resultPages(ctx, request)
+	}
+	all := bytes.Repeat([]byte{0xff}, jobsEach/8)
+	return inTurn(ctx, int((jobs+jobsEach-1)/jobsEach), atOnce, func(ctx context.Context, i int) iter.Seq2[[]*pb.JobResult, error] {
+		part := proto.CloneOf(request)
+		part.MaskFrom, part.Mask = uint32(i)*jobsEach, all
+		return c.resultPages(ctx, part)
 	})
 }
 

@@ -37,6 +37,10 @@ func TestResultsAreListedByTheirIndexes(t *testing.T) {
 		{&pb.ListResultsRequest{MaskFrom: math.MaxUint32, Mask: []byte{0xff}}, nil},
 		{&pb.ListResultsRequest{MaskFrom: 1, Mask: []byte{0b11101}, Unended: true}, []uint32{1, 3, 4}},
 		{&pb.ListResultsRequest{Mask: []byte{0b111}, Page: []byte{0, 0, 0, 1}}, []uint32{1, 2}},
+		{&pb.ListResultsRequest{MaskFrom: 1, Mask: []byte{0b11}, Unended: true}, []uint32{1, 2}},
+		{&pb.ListResultsRequest{MaskFrom: 3, Mask: []byte{0xff}, Unended: true}, []uint32{3, 4}},
+		{&pb.ListResultsRequest{MaskFrom: 1, Mask: []byte{0b11}, Page: []byte{0, 0, 0, 4}, Unended: true}, nil},
+		{&pb.ListResultsRequest{MaskFrom: math.MaxUint32 - 1, Mask: []byte{0xff}, Unended: true}, nil},
 	} {
 		test.request.Batch, test.request.Outputs = "mon", true
 		asked := test.request.String()

@@ -20,9 +20,13 @@ var briefFields = fieldsOf(new(ledgerpb.Job).ProtoReflect().Descriptor(),
 
 // ReadBriefs is [ReadJobs] for briefs.
 func ReadBriefs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
+	return scanBriefs(r, b, page, b.Jobs) // the rest are earlier legs
+}
+
+func scanBriefs(r Reader, b *ledgerpb.Batch, page []byte, end uint32) iter.Seq2[[]byte, *ledgerpb.Job] {
 	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		prefix := jobs.key().u32(b.Id)
-		for k, data := range r.Scan(prefix.bytes(page), prefix.u32(b.Jobs)) { // the rest are earlier legs
+		for k, data := range r.Scan(prefix.bytes(page), prefix.u32(end)) {
 			if !yield(bytes.Clone(k[len(prefix):]), decodeBrief(b, k, data)) {
 				return
 			}
@@ -32,6 +36,9 @@ func ReadBriefs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *led
 
 // ReadBriefsAt is [ReadBriefs] for only the jobs with some indexes, which must ascend.
 func ReadBriefsAt(r Reader, b *ledgerpb.Batch, indexes []uint32, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
+	if n := len(indexes); n > 1 && int(indexes[n-1]-indexes[0]) == n-1 { // they have no gap
+		return scanBriefs(r, b, []byte(max(string(page), string(encodeID(indexes[0])))), min(indexes[n-1], b.Jobs-1)+1)
+	}
 	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		for _, index := range indexes {
 			at, k := encodeID(index), jobs.key().job(JobID{b.Id, index})
