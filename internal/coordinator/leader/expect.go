@@ -9,14 +9,24 @@ import (
 )
 
 // Expect tells every node the program of a batch that is being submitted. A node that misses it only starts later.
-func (l *Leadership) Expect(ctx context.Context, program *pb.Spec) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
+// This node's cores are busy with the jobs until checked is closed, and all workers wait for that. So its own workers are told only then.
+func (l *Leadership) Expect(ctx context.Context, program *pb.Spec, checked <-chan struct{}) {
 	var calls sync.WaitGroup
-	for i := range l.peers {
-		calls.Go(func() { _, _ = l.peerAt(i+1).Expect(ctx, &ledgerpb.ExpectRequest{Program: program}) })
+	defer calls.Wait()
+	for i, other := range l.peers {
+		if i+1 != l.cfg.Node {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, askTimeout)
+				defer cancel()
+				_, _ = other.Expect(ctx, &ledgerpb.ExpectRequest{Program: program})
+			})
+		}
 	}
-	calls.Wait()
+	select {
+	case <-checked:
+		l.workers.Expect(ctx, program)
+	case <-ctx.Done():
+	}
 }
 
 func (p peer) Expect(ctx context.Context, req *ledgerpb.ExpectRequest) (*ledgerpb.ExpectResponse, error) {
