@@ -37,7 +37,7 @@ func (r *Recorder) mayStartAhead(command string) bool {
 
 // EndAhead follows the run of a recorder from [Recorder.Ahead].
 func (r *Recorder) EndAhead(ahead *Recorder) {
-	r.sentBytes, r.ReplacedMPI, r.BindsLazily, r.LacksOpenMP = ahead.sentBytes, ahead.ReplacedMPI, ahead.BindsLazily, ahead.LacksOpenMP
+	r.sentBytes, r.ReplacedMPI, r.BindsLazily = ahead.sentBytes, ahead.ReplacedMPI, ahead.BindsLazily
 }
 
 // isSoftware reports whether a file with this start, or a directory, may travel though no trial has asked for it.

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"bytes"
 	"cmp"
 	"debug/elf"
 	"encoding/binary"
@@ -19,17 +18,15 @@ type linkage struct {
 	names, needed, defined []string
 	// lazy are the functions that it lets the linker bind at their first call.
 	lazy []elf.Symbol
-	// hasOpenMP says that it holds a runtime of OpenMP. Those of GNU, LLVM and Intel all know the variable GOMP_STACKSIZE.
-	hasOpenMP bool
 }
 
-// chooseBinding sets [Tree.BindsLazily], and [Tree.LacksOpenMP] from the same files. It reports whether the linker may have refused a library that it loads at home.
+// chooseBinding sets [Tree.BindsLazily]. It reports whether the linker may have refused a library that it loads at home.
 func (r *Recorder) chooseBinding() (mayHaveRefused bool) {
 	if !r.hasNewCode {
 		return false
 	}
 	wasLazy := r.BindsLazily
-	r.BindsLazily, r.LacksOpenMP, r.hasNewCode = false, r.hasStackSize(), false
+	r.BindsLazily, r.hasNewCode = false, false
 	for executable, p := range r.Programs {
 		files := []*linkage{r.linkageOf(executable)}
 		for _, library := range p.Libraries {
@@ -37,13 +34,8 @@ func (r *Recorder) chooseBinding() (mayHaveRefused bool) {
 		}
 		mayDiffer, mayFail := bindEarly(files)
 		r.BindsLazily, mayHaveRefused = r.BindsLazily || mayDiffer, mayHaveRefused || mayFail && !wasLazy
-		r.LacksOpenMP = r.LacksOpenMP && !slices.ContainsFunc(files, func(f *linkage) bool { return f.hasOpenMP })
 	}
 	return mayHaveRefused
-}
-
-func (t *Tree) hasStackSize() bool {
-	return t.Session != nil && t.Session.Machine != nil && t.Session.Machine.StackSize != ""
 }
 
 // bindEarly says what can happen if the functions of an executable, which comes first, and of its libraries are bound at loading.
@@ -121,10 +113,6 @@ func (r *Recorder) linkageOf(name string) *linkage {
 	file, err := elf.NewFile(sentFile{r.Tree, name})
 	if err != nil {
 		return l
-	}
-	if constants := file.Section(".rodata"); constants != nil && r.hasStackSize() {
-		data, _ := constants.Data()
-		l.hasOpenMP = bytes.Contains(data, []byte("GOMP_STACKSIZE"))
 	}
 	ownName, _ := file.DynString(elf.DT_SONAME)
 	symbols, _ := file.DynamicSymbols()

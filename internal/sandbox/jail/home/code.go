@@ -24,7 +24,7 @@ const CodeCopies = 3
 // CodeOf returns the files of an executable's image. Its path has no link in it. Those of them that are
 // stored count against a limit on memory, since nothing else bounds them.
 func (t *Tree) CodeOf(executable string, memoryBytes uint64) (files image.Files, err error) {
-	files = image.Files{Path: executable, Libraries: map[string][]byte{}, EpochSeconds: uint32(t.Epoch() / int64(time.Second))}
+	files = image.Files{Path: executable, Libraries: map[string][]byte{}, Places: t.JobsSession().places(), EpochSeconds: uint32(t.Epoch() / int64(time.Second))}
 	left := memoryBytes / CodeCopies
 	if files.Estimates, err = image.ParseEstimates(t.Estimates); err != nil {
 		return files, err

@@ -93,8 +93,6 @@ type Tree struct {
 	HostNaming HostNaming `json:"host_naming,omitzero"`
 	// BindsLazily says that the dynamic linker must bind each function at its first call. See binding.go.
 	BindsLazily bool `json:"binds_lazily,omitzero"`
-	// LacksOpenMP is set only if the lab has set [StackVariable].
-	LacksOpenMP bool `json:"lacks_openmp,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
 	// Stamps has, in order, a checksum of the path, size and time of each file in the folder that has no entry. One in a linked folder has a [linkStamp] too.

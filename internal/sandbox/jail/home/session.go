@@ -8,7 +8,10 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 // A Session is who ran the command, and on how many cores. A job gets these facts as they are, because a model or
@@ -36,9 +39,28 @@ type Machine struct {
 	StackSize string `json:"stack_size,omitzero"`
 }
 
-// StackVariable sets the size of the stacks of OpenMP's threads. Labs give far more than those need, and in a job all of it would count as
-// memory. So unless the lab names it, only a program that [Tree.LacksOpenMP] gets it.
+// StackVariable sets the size of the stacks of OpenMP's threads. Labs give far more than those need, so a job has [image.Places] for them.
 const StackVariable = "OMP_STACKSIZE"
+
+var sizeAndUnit = regexp.MustCompile(`^ *(\d{1,13}) *([BKMG]?)`)
+
+// places has none for a size that is no larger than the usual one.
+func (s Session) places() image.Places {
+	const usualBytes, leastStacks = 8 << 20, 64
+	if s.Machine == nil {
+		return image.Places{}
+	}
+	parts := sizeAndUnit.FindStringSubmatch(strings.ToUpper(s.Machine.StackSize))
+	if parts == nil {
+		return image.Places{}
+	}
+	n, _ := strconv.ParseUint(parts[1], 10, 64)
+	size := n << (10 * strings.Index("BKMG", cmp.Or(parts[2], "K")))
+	if size <= usualBytes {
+		return image.Places{}
+	}
+	return image.PlacesFor(min(max(2*s.Cores, leastStacks), MaxCores), size)
+}
 
 var isStackSize = regexp.MustCompile(`^[\w ]{0,32}$`).MatchString
 

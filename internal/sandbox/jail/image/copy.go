@@ -95,6 +95,7 @@ func (r *run) exitUnlessZero(kind exitKind, target uint64) {
 // starts with a jump that goes nowhere, and can be led to a newer copy.
 func (r *run) checkUnchanged(i instruction) {
 	r.out.emit(jump).word(0)
+	r.origins = append(r.origins, origin{offset: r.offset(), addr: i.addr, isStub: true}) // it faults where the program could not fetch the instruction
 	r.own(store64, rcx, savedRCXAt, 0)
 	for n, b := range i.code[:cmp.Or(i.length, min(len(i.code), longestInstruction))] {
 		r.out.emit("\x48\xb9").quad(i.addr + uint64(n))     // mov $addr, %rcx

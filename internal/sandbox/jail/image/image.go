@@ -92,6 +92,8 @@ type Files struct {
 	EpochSeconds uint32
 	// Estimates, unless it is nil, has the results of rcpps and rsqrtps.
 	Estimates *Estimates
+	// Places may be empty.
+	Places Places
 	// Sweeps, unless it is nil, is shared with the other images of these files.
 	Sweeps *Sweeps
 }
@@ -111,7 +113,8 @@ type Image struct {
 	// heap and the stack. Both are in order of address.
 	Code, Writable []Segment
 	Heap, Stack    Span
-	// MemoryBytes is the size of all that is writable.
+	Places         Places
+	// MemoryBytes is the size of all that is writable, but for the Places.
 	MemoryBytes uint64
 
 	Clock Clock
@@ -155,7 +158,7 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 	if memoryBytes > maxMemoryBytes || len(files.Libraries) > maxLibraries {
 		return nil, fmt.Errorf("a program has at most 1 TiB of memory and %d libraries", maxLibraries)
 	}
-	img := &Image{Path: files.Path, sweeps: files.Sweeps, Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1), Clock: UsualClock}
+	img := &Image{Path: files.Path, Places: files.Places, sweeps: files.Sweeps, Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1), Clock: UsualClock}
 	img.Clock.epochSeconds = cmp.Or(files.EpochSeconds, UsualClock.epochSeconds)
 	img.Code = []Segment{switchRoutine(), constants()}
 	if img.hasEstimates = files.Estimates != nil; img.hasEstimates {
@@ -220,7 +223,10 @@ func (img *Image) addHeapAndStack() error {
 	for _, o := range img.Libraries {
 		codeOnStack = codeOnStack || o.codeOnStack
 	}
-	img.Writable = append(img.Writable, Segment{Span: img.Heap}, Segment{Span: img.Stack, Executable: codeOnStack})
+	if img.Writable = append(img.Writable, Segment{Span: img.Heap}); img.Places.Size > 0 {
+		img.Writable = append(img.Writable, Segment{Span: img.Places.Span, Executable: codeOnStack})
+	}
+	img.Writable = append(img.Writable, Segment{Span: img.Stack, Executable: codeOnStack})
 	return nil
 }
 

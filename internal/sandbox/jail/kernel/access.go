@@ -12,7 +12,9 @@ import (
 // writable returns n bytes of the program's memory, to be changed.
 func (mm *addressSpace) writable(addr, n uint64) ([]byte, error) {
 	mm.growStackTo(addr)
-	if view, ok := mm.memory.Memory(addr, n); ok && mm.isGiven(addr) || n == 0 {
+	if place, ok := mm.image.Places.IndexOf(addr); ok && n > 0 && !mm.givenIn(place).Holds(addr, n) {
+		return nil, badAddress
+	} else if view, ok := mm.memory.Memory(addr, n); ok && mm.isGiven(addr) || n == 0 {
 		return view, nil
 	}
 	return nil, badAddress

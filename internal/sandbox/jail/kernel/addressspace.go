@@ -21,6 +21,8 @@ type addressSpace struct {
 
 	// StackBytes is how much of its stack it has been given. See total.go.
 	StackBytes uint64
+	// Places are those of its image that it has used. See stacks.go.
+	Places []placeUse
 
 	Break  uint64       // the end of the memory that brk has given
 	Mapped []image.Span // by mmap, in order of address, none touching another
@@ -62,9 +64,8 @@ func (mm *addressSpace) isSound() bool {
 		return false
 	}
 	img, heap := mm.image, mm.image.Heap
-	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || !mm.soundRunnable() || !mm.soundMeters() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
-		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) || !soundPages(mm.Unknown, img) ||
-		slices.ContainsFunc(slices.Concat(mm.Closed, mm.Unknown), func(s image.Span) bool { return mayHoldCode(img, s) }) {
+	if !heap.Holds(mm.Break, 0) || !mm.soundMappings() || !mm.soundRunnable() || !mm.soundMeters() || !mm.soundPlaces() || len(mm.Shared) > 0 && mm.fs.Files == nil ||
+		!soundPages(mm.Closed, img) || !soundPages(mm.ReadOnly, img) || !soundPages(mm.Kept, img) || !soundPages(mm.WereWritable, img) || !soundPages(mm.Unknown, img) {
 		return false
 	}
 	free := image.RoundUp(mm.Break)
@@ -204,7 +205,10 @@ func (mm *addressSpace) munmap(addr, size uint64) error {
 	if addr%image.PageBytes != 0 {
 		return invalid
 	}
-	if size == 0 || !mm.image.Heap.Holds(addr, size) {
+	if place, ok := mm.image.Places.IndexOf(addr); ok {
+		mm.clearPlace(place, image.Span{Addr: addr, Size: image.RoundUp(size)}, true)
+		return nil
+	} else if size == 0 || !mm.image.Heap.Holds(addr, size) {
 		mm.Loaded = slices.DeleteFunc(mm.Loaded, func(library uint64) bool { return library == addr })
 		return nil // a library, which keeps its place
 	}
@@ -238,12 +242,14 @@ func without(spans []image.Span, freed image.Span) (left []image.Span) {
 // madvise ignores all advice but that which changes what memory holds.
 func (mm *addressSpace) madvise(addr, size, advice uint64) error {
 	const dontNeed, remove, wipeOnFork = 4, 9, 18
-	switch {
+	switch place, isPlaced := mm.image.Places.IndexOf(addr); {
 	case addr%image.PageBytes != 0, uint32(advice) == wipeOnFork: // older kernels lack that, and its users then watch for forks themselves
 		return invalid
 	case uint32(advice) == remove:
 		return unanswered("madvise(MADV_REMOVE)")
 	case uint32(advice) != dontNeed:
+	case isPlaced:
+		mm.clearPlace(place, image.Span{Addr: addr, Size: image.RoundUp(size)}, false)
 	case mm.isFromFile(addr, size):
 		return unanswered("madvise(MADV_DONTNEED) on a mapped file")
 	case mm.image.Heap.Holds(addr, size):
@@ -274,6 +280,9 @@ func (mm *addressSpace) usedBytes() uint64 {
 }
 
 func (mm *addressSpace) isEmpty(page uint64) bool {
+	if place, ok := mm.image.Places.IndexOf(page); ok && !mm.givenIn(place).Holds(page, image.PageBytes) {
+		return true // to read it would take memory that nothing counts
+	}
 	view, ok := mm.memory.Memory(page, image.PageBytes)
 	return ok && bytes.Equal(view, emptyPage[:])
 }

@@ -31,7 +31,7 @@ func Variables(tree *home.Tree) []string {
 	if !tree.BindsLazily {
 		all = append(all, bindNow)
 	}
-	if labs := tree.JobsSession().Machine; tree.LacksOpenMP && labs != nil && labs.StackSize != "" {
+	if labs := tree.JobsSession().Machine; labs != nil && labs.StackSize != "" {
 		all = append(all, home.StackVariable+"="+labs.StackSize)
 	}
 	if runsJulia(tree) {

@@ -101,6 +101,7 @@ func (p *Process) copyMemory(l *Lane) (*addressSpace, error) {
 	}
 	other := *mm
 	other.memory, other.Shared, other.Loaded, other.Meters = memory, slices.Clone(mm.Shared), slices.Clone(mm.Loaded), slices.Clone(mm.Meters)
+	other.Places = slices.Clone(mm.Places)
 	for _, spans := range []*[]image.Span{&other.Mapped, &other.WereWritable, &other.Unknown, &other.FromFiles, &other.Closed, &other.ReadOnly, &other.Kept, &other.Runnable} {
 		*spans = slices.Clone(*spans)
 	}

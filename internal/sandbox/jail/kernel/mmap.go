@@ -27,7 +27,7 @@ func (p *Process) mayMap(protection, flags, descriptor uint64) error {
 }
 
 func (p *Process) mmap(addr, size, flags, descriptor, offset uint64) (uint64, error) {
-	const shared, fixed, anonymous, low, denyWrite, fixedIfFree = 1, 0x10, 0x20, 0x40, 0x800, 0x10_0000
+	const shared, fixed, anonymous, low, denyWrite, forStack, fixedIfFree = 1, 0x10, 0x20, 0x40, 0x800, 0x2_0000, 0x10_0000
 	if flags&fixedIfFree != 0 && addr%image.PageBytes == 0 && !p.mm.isFree(image.Span{Addr: addr, Size: image.RoundUp(size)}) {
 		return 0, exists
 	} else if flags&fixedIfFree != 0 {
@@ -40,6 +40,13 @@ func (p *Process) mmap(addr, size, flags, descriptor, offset uint64) (uint64, er
 		return 0, invalid
 	}
 	span := image.Span{Addr: addr, Size: image.RoundUp(size)}
+	if flags&(shared|fixed|anonymous|forStack) == anonymous|forStack {
+		if addr, ok := p.mm.placeStack(span.Size); ok {
+			return addr, nil
+		}
+	} else if flags&fixed != 0 && p.mm.image.Places.Holds(addr, 1) {
+		return 0, unanswered("mmap at an address of its own choice")
+	}
 	var file *openFile
 	if flags&anonymous == 0 {
 		var err error

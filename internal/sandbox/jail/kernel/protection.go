@@ -21,11 +21,6 @@ func protectable(img *image.Image, s image.Span) bool {
 	return img.Heap.Holds(s.Addr, s.Size) || i >= 0 && img.Writable[i].Holds(s.Addr, s.Size) && image.ProgramsMemory.Holds(s.Addr, s.Size)
 }
 
-// mayHoldCode is for such a span. That can be made read-only, but never closed, since a translation reads the code that the program only runs.
-func mayHoldCode(img *image.Image, s image.Span) bool {
-	return !img.Heap.Holds(s.Addr, s.Size) && img.Writable[image.Find(img.Writable, s.Addr)].Executable
-}
-
 // soundPages requires whole pages that are protectable, in order and apart.
 func soundPages(spans []image.Span, img *image.Image) bool {
 	var free uint64
@@ -69,7 +64,7 @@ func (mm *addressSpace) mprotect(addr, size uint64, protection uint32) error {
 			if err := mm.markRunnable(span, protection&mayRunPage != 0); err != nil {
 				return err
 			}
-			isClosed := protection == 0 && !mayHoldCode(mm.image, span)
+			isClosed := protection == 0
 			mm.Closed = marked(mm.Closed, span, isClosed)
 			mm.ReadOnly = marked(mm.ReadOnly, span, !isClosed && protection&mayWritePage == 0)
 			mm.placeMeters(span)
@@ -110,7 +105,8 @@ func (mm *addressSpace) forbiddenPages() []image.Span {
 		spans = append(spans, image.Span{Addr: stack.Addr, Size: stack.Size - mm.StackBytes})
 	}
 	spans = image.Union(spans)
-	mm.forbidden = append([]image.Span{}, spans[:min(len(spans), maxForbidden)]...)
+	// The places are never left open, since they are larger than its limit on memory.
+	mm.forbidden = append([]image.Span{}, image.Union(append(spans[:min(len(spans), maxForbidden)], mm.closedPlaces()...))...)
 	return mm.forbidden
 }
 

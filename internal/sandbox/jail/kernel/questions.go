@@ -92,6 +92,9 @@ func (mm *addressSpace) hasAll(pages image.Span) bool {
 	given := slices.Concat(mm.Mapped, []image.Span{
 		img.Executable.Span, {Addr: img.Heap.Addr, Size: image.RoundUp(mm.Break) - img.Heap.Addr}, {Addr: img.Stack.End() - mm.StackBytes, Size: mm.StackBytes},
 	})
+	for i, u := range mm.Places {
+		given = append(given, image.Span{Addr: img.Places.Top(i) - u.Size, Size: u.Size})
+	}
 	for _, o := range img.Libraries {
 		if o == img.Linker || slices.Contains(mm.Loaded, o.Addr) {
 			given = append(given, o.Span)

@@ -226,7 +226,9 @@ func (t task) maps() string {
 			}
 		}
 	}
-	line(img.Heap, "rw-", 0, "[heap]")
+	if line(img.Heap, "rw-", 0, "[heap]"); len(t.mm.Places) > 0 {
+		line(img.Places.Span, "rw-", 0, "")
+	}
 	line(img.Stack, "rw-", 0, "[stack]")
 	return text.String()
 }

@@ -383,6 +383,9 @@ func codeThread(c *coder, t *thread) {
 
 func codeAddressSpace(c *coder, mm *addressSpace) {
 	numbers(c, &mm.Break, &mm.StackBytes)
+	if places := mm.image.Places.Count(); places > 0 {
+		list(c, &mm.Places, places, func(c *coder, u *placeUse) { numbers(c, &u.Size, &u.Given) })
+	}
 	list(c, &mm.Mapped, maxMapped, codeSpan)
 	list(c, &mm.FromFiles, maxDescriptors, codeSpan)
 	for _, pages := range []*[]image.Span{&mm.Closed, &mm.ReadOnly, &mm.Kept, &mm.WereWritable, &mm.Unknown} {

@@ -156,7 +156,7 @@ func (tg *threadGroup) start(r *jail.Registers, c cloneArguments) (uint64, error
 }
 
 func threadOverflow() error {
-	return failure("one of its threads overflowed its stack: give threads more, for OpenMP with --env OMP_STACKSIZE=64M, since that variable does not travel unless it is named")
+	return failure("one of its threads overflowed its stack: give threads more, for OpenMP with --env OMP_STACKSIZE=64M")
 }
 
 // checkStacks is for threads whose guard pages are not forbidden, as when a program has too many. See [maxForbidden].

@@ -10,7 +10,10 @@ const firstStackBytes = 1 << 20
 
 // GrowStack reports whether the process, which has touched a page that it may not, has been given more stack.
 func (p *Process) GrowStack() (bool, error) {
-	if p.mm.StackBytes == p.mm.image.Stack.Size {
+	const belowPointer = 64 << 10 // a function may use or probe that far
+	if p.mm.growPlaceTo(p.mm.memory.Registers().Rsp) || p.mm.growPlaceTo(p.mm.memory.Registers().Rsp-belowPointer) {
+		return true, p.job.checkMemory(0)
+	} else if p.mm.StackBytes == p.mm.image.Stack.Size {
 		return false, nil
 	}
 	p.mm.growStackTo(p.mm.image.Stack.End() - p.mm.StackBytes - 1)
@@ -18,6 +21,7 @@ func (p *Process) GrowStack() (bool, error) {
 }
 
 func (mm *addressSpace) growStackTo(addr uint64) {
+	mm.growPlaceTo(addr)
 	for stack := mm.image.Stack; stack.Holds(addr, 1) && addr < stack.End()-mm.StackBytes; {
 		mm.StackBytes, mm.forbidden = min(2*mm.StackBytes, stack.Size), nil
 	}
@@ -25,10 +29,10 @@ func (mm *addressSpace) growStackTo(addr uint64) {
 
 // chargedBytes is all the memory that the process could touch.
 func (mm *addressSpace) chargedBytes() uint64 {
-	if len(mm.forbiddenPages()) == maxForbidden {
-		return mm.image.MemoryBytes
+	if len(mm.forbiddenPages()) >= maxForbidden {
+		return mm.image.MemoryBytes + mm.placedBytes()
 	}
-	return mm.usedBytes() + mm.StackBytes
+	return mm.usedBytes() + mm.StackBytes + mm.placedBytes()
 }
 
 // neededBytes is the least limit on memory with which the process would have had room, if it were alone.
@@ -58,15 +62,18 @@ func (j *Job) queueBytes() (total uint64) {
 	return total
 }
 
-// checkMemory fails a job whose processes would have too much, with this many more bytes. One alone cannot.
+// checkMemory fails a job whose processes would have too much, with this many more bytes. One alone can only with its places.
 func (j *Job) checkMemory(more uint64) error {
-	if j.processCount() == 1 && more == 0 && !j.HasRanks() {
+	isAlone := j.processCount() == 1 && more == 0 && !j.HasRanks()
+	if isAlone && !j.hasProcess(func(p *Process) bool { return len(p.mm.Places) > 0 }) {
 		return nil
 	}
 	total, limit := j.chargedBytes()+more, j.limitBytes
 	switch j.observed.MemoryBytes = max(j.observed.MemoryBytes, total); {
 	case total <= limit:
 		return nil
+	case isAlone:
+		return failure("it needs more than its %d MiB of memory: it has %d MiB with the stacks of its threads; raise --memory-mib", limit>>20, total>>20+1)
 	case j.HasRanks():
 		return failure("it needs more than its %d MiB of memory: all of its ranks have %d MiB together, with %d MiB for messages that wait; raise --memory-mib", limit>>20, total>>20+1, j.queueBytes()>>20)
 	}

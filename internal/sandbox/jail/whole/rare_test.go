@@ -44,9 +44,19 @@ func TestAStackThatMayHoldCodeCanBeMadeReadOnly(t *testing.T) {
 	wantRare(t, map[string]string{"stack": crash, "code on the stack": "5 5"}, "-Wl,-z,execstack")
 }
 
-func TestKnownBugAStackThatMayHoldCodeCannotBeClosed(t *testing.T) {
-	known.Failing(t, "break-jail2-5", `"closed stack": <nil>`)
-	wantRare(t, map[string]string{"closed stack": crash}, "-Wl,-z,execstack")
+func TestAStackThatMayHoldCodeCanBeClosed(t *testing.T) {
+	wantRare(t, map[string]string{"closed stack": crash, "closed stack, read": crash}, "-Wl,-z,execstack")
+}
+
+// A translation reads code that the program only runs. Honest workers must give one reason, however they run it.
+func TestAJumpToAClosedStackCrashesAlikeInTranslation(t *testing.T) {
+	named := compileThreaded(t, "testdata/rare.c", "-Wl,-z,execstack")
+	for _, deed := range []string{"closed stack", "closed stack, after a run"} {
+		inPlace, translated := finish(start(t, named, newJob(chunk.Map{}, deed))), finish(start(t, withAutomaticSteps(named, Pace{}), newJob(chunk.Map{}, deed)))
+		if inPlace == nil || translated == nil || inPlace.Error() != translated.Error() {
+			t.Errorf("%q: %v, and in translation %v", deed, inPlace, translated)
+		}
+	}
 }
 
 func TestAThreadsClockStandsStillWhileItWaits(t *testing.T) {

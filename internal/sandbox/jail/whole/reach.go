@@ -50,10 +50,15 @@ type reached struct {
 func (r *reached) begin(total *reach, img *image.Image) {
 	r.end()
 	r.total, r.beyond = total, []image.Span{wholePieces(img.Heap), wholePieces(img.Stack)}
+	if img.Places.Size > 0 {
+		r.beyond = slices.Insert(r.beyond, 1, img.Places.Span)
+	}
 	for _, s := range img.Writable {
 		r.bytes += s.Size
 	}
-	r.bytes -= r.beyond[0].Size + r.beyond[1].Size
+	for _, s := range r.beyond {
+		r.bytes -= s.Size
+	}
 	total.grow(r.bytes)
 }
 

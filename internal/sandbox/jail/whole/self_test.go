@@ -99,7 +99,7 @@ func TestAJobHasTheLabsUser(t *testing.T) {
 	withOpenMP := jailtest.Compile(t, "testdata/solver.c", "-fopenmp", "-Wl,--no-as-needed", "-lgomp")
 	const asks = `id -G; getent passwd $(id -u) | cut -d: -f7`
 	want := filesOfNativeRun(t, "sh", "-c", asks)["stdout"]
-	for command, more := range map[string]string{"true": "64M\n", withOpenMP + " 1": "solved\n\n"} {
+	for command, more := range map[string]string{"true": "64M\n", withOpenMP + " 1": "solved\n64M\n"} {
 		r := must(home.NewRecorder("sh", nil, familyVariables, home.Options{MaxBytes: 1 << 30}))
 		r.Session = &home.Session{UserID: uint32(os.Getuid()), GroupID: uint32(os.Getgid()), Cores: 1, UsableCores: 1, Machine: home.LabsMachine()}
 		f := family{&Build{Home: r.Tree}, []string{"-c", asks + ";" + command + "; echo $OMP_STACKSIZE"}, chunk.Map{}}

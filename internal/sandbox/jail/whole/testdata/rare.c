@@ -103,11 +103,12 @@ static void write_to_own_stack(void) {
 	mprotect((void *)page, PAGE, PROT_READ | PROT_WRITE);
 }
 
-static void run_own_stack(int protection) {
+static void run_own_stack(int protection, int runs_first, int reads) {
 	_Alignas(PAGE) char page[PAGE];
 	int (*volatile code)(void) = (void *)strcpy(page, "\x6a\x05\x58\xc3"); /* push $5; pop %rax; ret */
+	if (runs_first) code();
 	mprotect(page, PAGE, protection);
-	printf("%d ", code());
+	printf("%d ", reads ? *(volatile char *)page : code());
 	mprotect(page, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC);
 	printf("%d", code());
 }
@@ -125,8 +126,8 @@ int main(int argc, char **argv) {
 	if (!strncmp(deed, "changed", 7)) change_beneath(strchr(deed, ',') != 0);
 	if (!strcmp(deed, "never writable")) map_to_read();
 	if (!strcmp(deed, "stack")) write_to_own_stack();
-	if (!strcmp(deed, "code on the stack")) run_own_stack(PROT_READ | PROT_EXEC);
-	if (!strcmp(deed, "closed stack")) run_own_stack(PROT_NONE);
+	if (!strcmp(deed, "code on the stack")) run_own_stack(PROT_READ | PROT_EXEC, 0, 0);
+	if (!strncmp(deed, "closed stack", 12)) run_own_stack(PROT_NONE, strstr(deed, "run") != 0, strstr(deed, "read") != 0);
 	table[PAGE] = table[0];
 	if (!strcmp(deed, "opened")) mprotect((void *)table, PAGE, PROT_READ | PROT_WRITE);
 	if (strcmp(deed, "closed")) table[0] = 1;
