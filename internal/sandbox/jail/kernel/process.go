@@ -94,6 +94,9 @@ func (p *Process) call(r *jail.Registers) error {
 	if number, ok := err.(errno); ok {
 		result, err = number.result(), nil
 	}
+	if len(p.mm.Places) > 0 { // any buffer may have made one grow, or have failed to
+		err = cmp.Or(p.job.checkMemory(0), err)
+	}
 	if err != nil && err != errAgain && err != errNoReturn {
 		return err
 	}

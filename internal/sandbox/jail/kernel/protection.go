@@ -120,6 +120,8 @@ func (p *Process) ExplainCrash(crash *jail.Failure, stackPointer uint64) error {
 		return threadOverflow()
 	} else if len(p.mm.Unknown) > 0 {
 		return failure("%v, most likely because %s", crash, usedUnknownPage)
+	} else if len(p.mm.Places) > 0 && p.job.checkMemory(0) != nil {
+		return failure("%v; if it does not at home, one thread has used more of another's stack than there was room for, so raise --memory-mib", crash)
 	}
 	return crash
 }

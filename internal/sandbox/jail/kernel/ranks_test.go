@@ -10,7 +10,7 @@ import (
 // What a private call could reach of another lane's would depend on the schedule, and so convict an honest worker.
 func TestPrivateCallsHaveNoWayToSharedTables(t *testing.T) {
 	allowed := map[reflect.Type]bool{}
-	for _, value := range []any{privateCalls{}, exchange{}, addressSpace{}, mapping{}, meter{}} {
+	for _, value := range []any{privateCalls{}, exchange{}, addressSpace{}, mapping{}, meter{}, placeUse{}} {
 		allowed[reflect.TypeOf(value)] = true
 	}
 	var walk func(reflect.Type, string)

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -19,7 +20,7 @@ type placeUse struct {
 
 func (mm *addressSpace) soundPlaces() bool {
 	places := mm.image.Places
-	return !slices.ContainsFunc(mm.Places, func(u placeUse) bool {
+	return len(mm.Places) <= places.Count() && !slices.ContainsFunc(mm.Places, func(u placeUse) bool {
 		return max(u.Size, u.Given) > places.EachBytes || u.Given < usualStackBytes || (u.Size|u.Given)%image.PageBytes != 0
 	})
 }
@@ -46,16 +47,40 @@ func (mm *addressSpace) placeStack(size uint64) (addr uint64, ok bool) {
 	return places.Top(i) - size, true
 }
 
-// growPlaceTo reports whether a stack that has this address has been given more, to reach it.
-func (mm *addressSpace) growPlaceTo(addr uint64) (hasGrown bool) {
+// growPlaceTo gives more to a stack that has this address, to reach it.
+func (mm *addressSpace) growPlaceTo(addr uint64) {
 	i, ok := mm.image.Places.IndexOf(addr)
 	if !ok || i >= len(mm.Places) {
-		return false
+		return
 	}
-	for u, depth := &mm.Places[i], mm.image.Places.Top(i)-addr; u.Given < min(depth, u.Size); {
-		u.Given, mm.forbidden, hasGrown = min(2*u.Given, u.Size), nil, true
+	// Once the places alone have its limit, the job is about to fail. Until it does, no call may fill more.
+	for u, depth := &mm.Places[i], mm.image.Places.Top(i)-addr; u.Given < min(depth, u.Size) && mm.placedBytes() < mm.image.MemoryBytes; {
+		u.Given, mm.forbidden = min(2*u.Given, u.Size, u.Given+mm.image.MemoryBytes-mm.placedBytes()), nil
 	}
-	return hasGrown
+}
+
+// growAmongPlaces is [Process.GrowStack] for a process that has some. A thread may also touch another's stack, as when it
+// sets up a new thread's variables. So if its own has room, the smallest of all grows, and the last of equals.
+func (p *Process) growAmongPlaces() (bool, error) {
+	const belowPointer = 64 << 10 // a function may use or probe that far
+	mm, pointer := p.mm, p.mm.memory.Registers().Rsp
+	before, first := mm.placedBytes()+mm.StackBytes, mm.image.Stack
+	hasGrown := func() bool { return mm.placedBytes()+mm.StackBytes > before }
+	mm.growStackTo(pointer)
+	if mm.growStackTo(pointer - belowPointer); hasGrown() {
+		return true, p.job.checkMemory(0)
+	}
+	least, beyond := uint64(math.MaxUint64), uint64(0)
+	if mm.StackBytes < first.Size {
+		least, beyond = mm.StackBytes, first.End()-mm.StackBytes-1
+	}
+	for i, u := range mm.Places {
+		if u.Given < u.Size && u.Given <= least {
+			least, beyond = u.Given, mm.givenIn(i).Addr-1
+		}
+	}
+	mm.growStackTo(beyond)
+	return hasGrown() && p.job.checkMemory(0) == nil, nil // or else it is more likely a crash
 }
 
 // clearPlace is for a span that begins in a place. With frees, it also ends a stack that the span is all of.

@@ -166,16 +166,17 @@ func codeRare(c *coder, j *Job) {
 	threads := slices.DeleteFunc(slices.Collect(j.threads), func(t *thread) bool { return t == nil }) // as a hostile state may have
 	spaces := slices.Collect(j.spaces)
 	generates := slices.ContainsFunc(spaces, func(mm *addressSpace) bool { return len(mm.Runnable)+len(mm.Meters) > 0 })
+	hasPlaces := slices.ContainsFunc(spaces, func(mm *addressSpace) bool { return len(mm.Places) > 0 })
 	hasChoices := slices.ContainsFunc(threads, func(t *thread) bool { return len(t.Cores)+len(t.Name) > 0 })
 	goesOn := func(hasMore bool) bool { return c.isReading && len(c.data) > 0 || !c.isReading && hasMore }
-	if !goesOn(hasChoices || generates) {
+	if !goesOn(hasChoices || generates || hasPlaces) {
 		return
 	}
 	for _, t := range threads {
 		list(c, &t.Cores, home.MaxCores/64, number)
 		c.bytes(&t.Name, maxNameBytes+1)
 	}
-	if !goesOn(generates) {
+	if !goesOn(generates || hasPlaces) {
 		return
 	}
 	for _, mm := range spaces {
@@ -185,6 +186,12 @@ func codeRare(c *coder, j *Job) {
 			codeSpan(c, &m.Copied)
 			c.bytes(&m.Replaced, image.JumpBytes)
 		})
+	}
+	if !goesOn(hasPlaces) {
+		return
+	}
+	for _, mm := range spaces {
+		list(c, &mm.Places, home.MaxCores, func(c *coder, u *placeUse) { numbers(c, &u.Size, &u.Given) })
 	}
 }
 
@@ -383,9 +390,6 @@ func codeThread(c *coder, t *thread) {
 
 func codeAddressSpace(c *coder, mm *addressSpace) {
 	numbers(c, &mm.Break, &mm.StackBytes)
-	if places := mm.image.Places.Count(); places > 0 {
-		list(c, &mm.Places, places, func(c *coder, u *placeUse) { numbers(c, &u.Size, &u.Given) })
-	}
 	list(c, &mm.Mapped, maxMapped, codeSpan)
 	list(c, &mm.FromFiles, maxDescriptors, codeSpan)
 	for _, pages := range []*[]image.Span{&mm.Closed, &mm.ReadOnly, &mm.Kept, &mm.WereWritable, &mm.Unknown} {
@@ -400,7 +404,7 @@ func codeAddressSpace(c *coder, mm *addressSpace) {
 		c.flags(&m.MayWrite, &m.Private)
 	})
 	if c.isReading {
-		mm.forbidden, mm.Runnable, mm.Meters = nil, nil, nil // see [codeRare]
+		mm.forbidden, mm.Runnable, mm.Meters, mm.Places = nil, nil, nil, nil // see [codeRare]
 	}
 }
 

@@ -10,9 +10,8 @@ const firstStackBytes = 1 << 20
 
 // GrowStack reports whether the process, which has touched a page that it may not, has been given more stack.
 func (p *Process) GrowStack() (bool, error) {
-	const belowPointer = 64 << 10 // a function may use or probe that far
-	if p.mm.growPlaceTo(p.mm.memory.Registers().Rsp) || p.mm.growPlaceTo(p.mm.memory.Registers().Rsp-belowPointer) {
-		return true, p.job.checkMemory(0)
+	if len(p.mm.Places) > 0 {
+		return p.growAmongPlaces()
 	} else if p.mm.StackBytes == p.mm.image.Stack.Size {
 		return false, nil
 	}
