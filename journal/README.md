@@ -108,6 +108,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [The jail's kernel has Linux's objects, and an explicit encoding](kernel-objects.md) | No root changed through the split. The tables take 283 bytes against 916, and half the time to save. |
 | [Random calls are compared with Linux](random-calls.md) | Testers found the jail's differences one at a time. |
 | [A private page that is in doubt is closed](private-mappings.md) | Each of two guesses gave a wrong result in silence. |
+| [A thread's large stack counts only as it grows](large-stacks.md) | So `OMP_STACKSIZE` can travel. The first version let a `read` pass the limit on memory. |
 | [A job that has far exceeded a deadline fails by name](deadlines.md) | The excess that passes in silence is about a quarter of what it was. |
 | [A job runs as on a very fast machine](watchdogs.md) | Why `timeout` comes late, and must not come early. |
 | [The clock jumps only when nothing else can happen](when-the-clock-jumps.md) | A probe takes 20 ns, against 11,000. |

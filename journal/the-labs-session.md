@@ -39,7 +39,7 @@ These are single runs of `program check` on a busy machine, with a stencil that 
 
 So the right answer costs memory, and time if the loops are tiny. `exec` says how to go back to one thread.
 OpenBLAS is the exception. With 7 threads a small NumPy script needed a limit of 1,472 MiB, against 64 MiB with one. Its threads change only last digits, so it keeps one.
-`OMP_STACKSIZE` stays at home for a like reason: sites set it high for everybody, and the jail counts all of each stack. A thread that overflows fails the job by name.
+`OMP_STACKSIZE` stays at home for a like reason: sites set it high for everybody, and the jail counts all of each stack. A thread that overflows fails the job by name. ([Since changed.](large-stacks.md))
 
 With real cores, a sum in OpenMP has other last digits in each native run, and a second run shows only some of the digits that can change.
 So if a program with threads has a difference left, the whole comparison is repeated on one core. A dot product in NumPy passes in that way, with a warning.

@@ -43,18 +43,26 @@ In each of these, two native runs differ in the same way, so the job gives one o
 | a directory's time, in a repeat | The command itself changes those of its folder and of `/tmp`, and any login that of the home. The kept output had the true time when it ran, as one that prints the date has. |
 | an image lacks the lab's `/usr`, `/etc`, `~/.cache` and `~/.config` | Docker hides all four, and Apptainer the first two. To refuse a look there would stop every plot, since Matplotlib reads both directories. |
 
+## The last six
+
+Two more were fixed: [`OMP_STACKSIZE`](large-stacks.md), and [the closed stack](bugs/b5-jail-4-closed-stack-could-be-read.md), which had shared a row with private mappings.
+These four went to the threat model. A fix would be the native answer or a failure by name, which refuses no command that is right today, and sends nothing private.
+
+| row | why no fix exists |
+| --- | --- |
+| a host name that the guard misses | The native answer needs the private name. Every shell asks for it, and an output can be any function of it, so no search finds it. A second run under another name can agree by chance. Where the trial was cut short, a name in a log and a name in a result are the same bytes to us. |
+| moved rows, after a sweep of an earlier release and with no cluster | That folder has only the cluster's pin, the batch's name and the outputs' digests. A lab that has sorted its table since, and one that swept it in that order, have the same kind of folder, table and command. The second is right today. It ends with those folders. |
+| the ctime of the lab's files | No call sets one. A given file's is whenever the lab would have copied it, and a copy must stay the same input. True ctimes for only the folder's own files [turned a right comparison wrong](bugs/known-7-other-numbers-than-at-home.md). Every `stat` returns it, so no failure can single out who heeds it. |
+| a private mapping misses a shared one's write | POSIX and Linux's manual both leave that open, so ours is a valid answer. To fail when both exist was built, and refused a right program. To fault between them would refuse or stall a loop that reads one and writes the other. The host's own copy on write would put into the state what the parent cannot see. |
+
 ## Still open
 
-| row | the fix that exists | why it is not built |
-| --- | --- | --- |
-| `OMP_STACKSIZE`, in a program with OpenMP | Send it, and count only the stack that is touched. | The jail counts all memory that it gives. To send it today would refuse good jobs for their memory, and to fail a read would refuse `${OMP_STACKSIZE:-16M}`. |
-| a host name that is compressed, or that a trial cut short might have written | Run every job twice, or fail each that writes it late. | The first doubles a night, since every shell asks. The second fails a whole night for a name in a log. |
-| moved rows, after a sweep of an earlier release and with no cluster | None is known. | Nothing in that folder says what the rows were. It ends with that release's folders. |
-| the ctime of the lab's files | Send it with the program. | A pack's digest would change with each `chmod`, and a repeat would run a night again. The run outside cannot be given a ctime. |
-| a private mapping, and a closed stack | Map one page at both addresses. | A state and both twins must then know of such pages. |
-| saved files share a second | Have the download wait for as long as the job slept. | An output has only the order of its files. |
+Saved files share a second, though the job slept between them. We argued that this has no fix either, and that did not stand: the download could wait.
+An output has only the order of its files, so it would have to say how long the job slept, which changes the digest of every such output. A command that returns at once today would then wait for up to a second for each file. We chose not to.
 
 ## An independent attempt to break the arguments
 
 The five rows that look alike stood, and five of the six that then had no one right answer. The sixth was the read-only file: at home that write fails every time, so it is a choice of ours and no second native answer.
 The same reader asked that the host name keep a row for its gaps.
+
+Another independent attempt, at the last five arguments, left the four above standing. It broke that for saved files: waiting only costs time.

@@ -18,7 +18,7 @@ The umask and the size of memory travel with the session. Each batch has those o
 
 The groups and the login shell travel later too, in the job's `/etc/group` and `/etc/passwd`, so only when the user's name does. `getgroups` reads the first of those. If no trial has, and the user has further groups, the job fails by name.
 
-`OMP_STACKSIZE` goes to every program that holds no runtime of OpenMP. For one that does it is still open: 512 MiB for each of 32 threads would be more than a trial may use.
+`OMP_STACKSIZE` goes to every program that holds no runtime of OpenMP. [Since then](b5-jail-3-openmp-found-no-stack-size.md) the others get it too.
 
 The host name stays made up. We built its sending, with a flag to hide it, and the script below passed. We took that out again: the name is private, and a default must not leak it. To send it only when asked
 would spare nobody, since every shell asks. And a job on any scheduler sees another name than that of the machine which submitted it, so no model that runs on a cluster can rely on it.

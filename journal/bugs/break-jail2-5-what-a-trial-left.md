@@ -44,7 +44,7 @@ That caused [break-jail6-1](break-jail6-1-private-page-lost-its-bytes.md), and *
 - With no such call between the write and the read, the private mapping still has the old bytes. The refusal above failed. The jail could see the write only by a fault, and would then have to carry on.
   To carry on after a fault [was built and undone](break-jail6-1-private-page-lost-its-bytes.md#what-is-left), since honest workers could then differ.
 - Memory that may be both written and run can still be read and run after `PROT_NONE`. To close it was built and run. A jump to such a page then crashed `at 0x3fffffffe000` in the program's own code, and `at msync+0x27` in a translation,
-  which reads the code first. Honest workers would give different reasons, so it was undone.
+  which reads the code first. Honest workers would give different reasons, so it was undone. [It is closed now.](b5-jail-4-closed-stack-could-be-read.md)
 - The two needless refusals are as they were. They give no wrong answer.
 
 ## Test

@@ -243,6 +243,8 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A saved file showed March 2262 for a later date](b3-wrong-1-saved-date-after-2262.md)
 - [A later member wrote the made-up host name into its result](b3-wrong-3-later-member-wrote-the-host-name.md)
 - [A later night counted one link for a file that had two](b3-wrong-4-outdated-link-was-not-counted.md)
+- [A later member with OpenMP found no `OMP_STACKSIZE`](b5-jail-3-openmp-found-no-stack-size.md)
+- [A stack that may hold code could be read after `PROT_NONE`](b5-jail-4-closed-stack-could-be-read.md)
 - [In the jail every link dated from 1970](break-client7-2-time-of-a-link.md)
 - [A sleep counts as processor time](break-jail-3-sleep-is-processor-time.md)
 - [A mapped file that grows, and other rare differences from Linux](break-jail-4-rare-differences.md)
