@@ -30,6 +30,9 @@ An independent attempt to break the first version found two faults. Both have ca
   It is now checked after every call of such a process, and the places together never grow past it.
 - **Only a thread's own stack grew.** But glibc sets up a new thread's variables from the thread that starts it, and over 8 MiB of `threadprivate` data is just why labs set the variable. That crashed.
 
+A second attempt, at the mended version, ran 23 cases and found nothing. By reading, it suspected that a rank's exchange between standstills can grow a place unchecked. By ours it cannot, since no stack grows for such a call.
+Neither attempt ran ranks or hostile states.
+
 Our first address for the places was that of the checking translation, which the comparison of states showed at once.
 
 ## What is worse
