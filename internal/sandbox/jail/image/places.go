@@ -10,7 +10,7 @@ type Places struct {
 // PlacesFor returns some for as many stacks of about this size, or for as many as fit.
 func PlacesFor(stacks int, stackBytes uint64) Places {
 	const addr, mostBytes = heapAddr + 2*maxMemoryBytes, maxMemoryBytes // below checkingAddr
-	const unit = 1 << 20 // which is also room for what a library adds, such as a guard
+	const unit = 1 << 20                                                // which is also room for what a library adds, such as a guard
 	each := (min(stackBytes, mostBytes)/unit + 2) * unit
 	return Places{Span{addr, min(uint64(stacks), mostBytes/each) * each}, each}
 }
