@@ -25,7 +25,7 @@ type desk struct {
 }
 
 var (
-	desksInUse = make(chan struct{}, 6)
+	desksInUse = make(chan struct{}, 4)
 	seated     sync.Map // the tests that have a place in desksInUse
 )
 
