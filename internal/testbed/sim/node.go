@@ -67,7 +67,8 @@ type nodeMemory struct {
 	plannedAt time.Duration
 	timing    map[*view.Job]bool
 
-	coreFreeAt []time.Duration // when each core will have done its checks
+	hasSearched bool
+	coreFreeAt  []time.Duration // when each core will have done its checks
 
 	applyAlarm, relayAlarm, planAlarm, wavesAlarm alarm
 }
