@@ -47,6 +47,26 @@ func TestASmallBatchAndItsChecksDoNotWaitForLongRuns(t *testing.T) {
 	}
 }
 
+func TestAFewShortJobsGoToTheMachineThatEndsThemFirst(t *testing.T) {
+	t.Parallel()
+	for speed, overtakes := range map[float64]bool{0.8: false, 1.8: true} {
+		n := New(*seed)
+		n.weather.fair = true
+		n.AddTrusted(1)
+		busy := n.Add(Machine{Speed: speed})
+		n.Submit(Batch{Name: "night", Jobs: 1, Run: fullRun})
+		n.Pass(briefRun)
+		n.AddMany(4, Machine{})
+		n.Pass(briefRun)
+		small := n.Submit(Batch{Name: "small", Jobs: 1, Run: briefRun, DeclaredOf: func(int) time.Duration { return briefRun }})
+		n.Pass(briefRun / 4)
+		if first := ledger.ReadJob(n.Store, ledger.JobID{Batch: small}).Attempts[0]; (first.Worker == busy.Record().Id) != overtakes {
+			t.Errorf("the busy machine has a speed of %v, and the first run is {%v}", speed, first)
+		}
+		finishInGoodOrder(t, n)
+	}
+}
+
 func TestADrawnPartyGainsNothingBySayingThatItHasNoWay(t *testing.T) {
 	t.Parallel()
 	const drawnAt, seedThatDrawsIt = fullRun/10 + briefRun, 11

@@ -26,9 +26,12 @@ func (s *Scheduler) feed(queues []*estimate.Queue) {
 		}
 		rounds = slices.Insert(rounds, 0, quick(1/estimate.AboutAsFast), quick(estimate.AboutAsFast))
 	}
+	held := map[*estimate.Lab]int{}
+	s.overtake(queues, true, held)
 	for i, due := range rounds {
 		if i == len(rounds)-1 { // to wait behind a run is the worst place
-			s.overtake(queues)
+			s.overtake(queues, false, held)
+			s.overtakeWithReplays()
 		}
 		for n := len(s.hungry); n > 0; {
 			n = s.turn(queues, n, due)
@@ -121,7 +124,7 @@ func (s *Scheduler) serve(queues []*estimate.Queue, w *estimate.Worker) bool {
 		if mayStart && s.OutranksSome(q) && slices.ContainsFunc(queues[i+1:], q.Outranks) && s.holdsBackLower(q, w) {
 			keptFor = append(keptFor, q)
 		}
-		mayStart = mayStart && (!s.SeveralLabs() || s.Wants(w, false) || s.Wants(w, s.IsYoung(q)) && !s.IsAhead(q.Lab))
+		mayStart = mayStart && (!s.SeveralLabs() || s.Wants(w, false) || s.Wants(w, s.IsYoung(q)) && s.mayPassOtherLabs(q, owing))
 		if s.Wants(w, s.IsYoung(q)) && (mayStart && s.grantFrom(q, w) || !mayStart && s.grantOwed(q, w, false)) {
 			s.moveUp(queues, i)
 			s.restoreOrder(queues, i)
@@ -136,6 +139,12 @@ func (s *Scheduler) serve(queues []*estimate.Queue, w *estimate.Worker) bool {
 	s.refused[peers]++
 	s.Line.PassedOver = s.Line.PassedOver || w.Queued == 0
 	return false
+}
+
+// mayPassOtherLabs reports whether a young batch may start a job at the front of a full queue. After its first wave, that waits for their checks too.
+func (s *Scheduler) mayPassOtherLabs(q *estimate.Queue, owing []*estimate.Owed) bool {
+	isOthers := func(o *estimate.Owed) bool { return o.Queue.Lab != q.Lab && !q.Outranks(o.Queue) }
+	return !s.IsAhead(q.Lab) && (int(q.Batch.Started+q.Starting) <= s.Places(q) || !slices.ContainsFunc(owing, isOthers))
 }
 
 // holdsBackLower reports whether a place that a batch leaves free on w is not for the new jobs of a lower priority.

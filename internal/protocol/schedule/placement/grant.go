@@ -109,6 +109,9 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	if job.Open {
 		s.Refile(job)
 	}
+	if grant.Overtakes != 0 && w.Slots == 1 {
+		w.OvertakenIn = s.Plans
+	}
 	s.MarkStale(w)
 	s.Stir(w.Party)
 	if s.noteTrial(w, job); len(job.Attempts) == 0 {
