@@ -81,6 +81,9 @@ It finds no withheld variable until its next call that is not for memory. Its ow
 The metered build of `testdata/generates.c` now has three patterns. **No state differed in 22,000 programs,** of which only 2,000 ran after the last change to `fcos`. The aim is a million, which takes 15 hours of one core: each program needs 55 ms, mostly for stops.
 One batch of 500 ran out of time at the lowest priority, on a busy core. Its log did not say which, so we ran the four likeliest again. Those are the 2,000.
 
+Later, no state differed in 3,000 more on a0b6ae58, and in 12,000 with [the new rule for slow steps](slow-steps.md). That makes **37,000**. Two tries at 3,000 more, after [the large stacks](large-stacks.md), ran out of time and are not counted.
+The host then stole 40% of the processor, and a program took 290 ms, with the old code as with the new.
+
 We planted 17 mistakes, in each route that lifts a meter, in the trial, and in [the buffer for writes](buffered-writes.md). Two were missed until their tests were sharpened.
 
 ## An independent attempt to break it
