@@ -42,7 +42,7 @@ func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 		excuse(f)
 		return f, nil, nil
 	}
-	switch flaw, err := theirs.checkOnce(ctx, c.Job); {
+	switch flaw, err := theirs.checkOnce(ctx, c); {
 	case err != nil:
 		return nil, nil, err
 	case flaw != nil:
@@ -61,12 +61,13 @@ const (
 // checkOnce looks for hidden state in the first steps of a job, the first time that
 // the build is about to convict anyone. It uses nothing from the accused, who could
 // otherwise make the program look flawed and so excuse all later cheats.
-func (b *build) checkOnce(ctx context.Context, job trace.Job) (*Flaw, error) {
+func (b *build) checkOnce(ctx context.Context, c referee.Case) (*Flaw, error) {
 	b.checking.Lock()
 	defer b.checking.Unlock()
-	if b.checked {
+	if b.checked || c.NoRoom {
 		return b.flaw, nil
 	}
+	job := c.Job
 	job.Task = &pb.Task{Spec: trace.WholeRun(job.Task.Spec)} // the accused's accomplices may have made the start of a leg
 	err := briefly(ctx, func(ctx context.Context) error {
 		return Check(ctx, map[string]Runner{b.Platform: b}, job, min(searchSteps, trace.ExpectedSteps(job.Task.Spec)))

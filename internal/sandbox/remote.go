@@ -121,7 +121,7 @@ func (b *remote) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFil
 // Examine finds nothing if the program fails. The state that it failed on came
 // from a stranger, so the failure says nothing of the job either.
 func (b *remote) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
-	if c.Answer.GetUnavailable() || !referee.RunsProgram(c.Ask.GetQuestion()) {
+	if c.Answer.GetUnavailable() || !referee.RunsProgram(c.Ask.GetQuestion()) || c.NoRoom {
 		return referee.Examine(ctx, nil, c)
 	}
 	results, err := b.call(ctx, examineOp, c.Job, services{load: c.Load}, encode(c.Ask), encode(c.Answer), c.Certificate, encode(c.Accused), truth(c.Rebuilds))

@@ -32,6 +32,8 @@ type Case struct {
 	Load func(*pb.Content) ([]byte, error)
 	// Rebuilds is for evidence that comes without its state. The job then has all of its inputs.
 	Rebuilds bool
+	// NoRoom is for a retake, which is then judged with no run of the program, not even a search for hidden state.
+	NoRoom bool
 
 	rebuilt chunk.Store // has the chunks of that state, once it has been rebuilt
 }

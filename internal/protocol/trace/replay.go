@@ -148,6 +148,9 @@ func (p *replay) isAt(m *Machine, claimed Hash) error {
 // testify returns states and digests from inside the question's stretch. The root does not cover their digests, so
 // the worker must make sure that they belong to its trace before it signs them. It replays the whole stretch, from
 // the digest at one end to the digest at the other.
+//
+// For one step of an executable it stops there. That answer is judged by that step alone, which [honest.gather] takes as the
+// referee will. And the referee blames nobody for a step that may have two results. So no later step could show a risk in signing.
 func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, digests [][]byte, err error) {
 	stretch := sh.stretch()
 	if err := p.seek(max(p.marks.states.First, 1) - 1); err != nil {
@@ -199,7 +202,9 @@ func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, dige
 			if err != nil {
 				return nil, nil, err
 			}
-			digests = append(digests, digest[:])
+			if digests = append(digests, digest[:]); isChecked && s < p.marks.states.Last {
+				return states, digests, nil
+			}
 		}
 	}
 	if !p.isAtEndOf(stretch) {

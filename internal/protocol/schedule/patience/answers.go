@@ -130,8 +130,8 @@ func (s *Supervisor) holdsUpHearing(w *estimate.Worker, a *estimate.Attempt) boo
 		!slices.ContainsFunc(a.Job.Attempts, func(b *estimate.Attempt) bool { return b.Purpose == view.Supplying && b.HasAnswered }) {
 		return false
 	}
-	if a.InHand && w.Present {
-		return s.overdue(w, a, s.Now-a.Began, s.Timeouts.Answer+stepsPerHearing*usualRun(a)/time.Duration(max(a.Job.Steps, 1)))
+	if a.InHand && w.Present { // the steps of a large state are long, however many short ones came before it was filled
+		return s.overdue(w, a, s.Now-a.Began, s.Timeouts.Answer+max(a.Job.Handling, stepsPerHearing*usualRun(a)/time.Duration(max(a.Job.Steps, 1))))
 	}
 	return s.Now-a.Began > estimate.Scale(s.Timeouts.Answer, evasiveShare)+2*(s.Timeouts.Delay()+s.Lag)
 }
