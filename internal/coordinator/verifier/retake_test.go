@@ -20,7 +20,7 @@ import (
 func TestARetakeDoesNotWaitForTheHearingOfALargeState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		spec := ledgertest.AsExecutable(ledgertest.Spec(ledgertest.Lasting, 1, 20), 100, 20)
-		spec.Bundle.MemoryBytes = 6 << 30
+		spec.Bundle.MemoryBytes, spec.Bundle.PeakBytes = 6<<30, 4<<30
 		spec.Program, _ = builtin.ByName("ocean") // any that this node has will do, since it is not to be run
 		job, traceFile := ledgertest.JobOf(&pb.Task{Attempt: 1, Spec: spec}), new(trace.MemoryFile)
 		flipper := ledgertest.Player{Kind: ledgertest.Flip, Step: 19}.Prover(func(uint64, ledgertest.Deed) {})
@@ -46,6 +46,11 @@ func TestARetakeDoesNotWaitForTheHearingOfALargeState(t *testing.T) {
 		f, err := b.Judge(ctx, nodeside.Answer{Answer: answer, Task: job.Task, Ask: ask}, identity.Peer{}, "faulty")
 		if r := f.GetRuling(); err != nil || r.GetKind() != pb.VerdictKind_VERDICT_KIND_RETAKE || r.Step != 19 || r.Evidence == nil {
 			t.Errorf("it gives %v, %v", f, err)
+		}
+
+		spec.Bundle.PeakBytes = 100 << 20
+		if f, err := b.Judge(ctx, nodeside.Answer{Answer: answer, Task: job.Task, Ask: ask}, identity.Peer{}, "faulty"); ctx.Err() == nil {
+			t.Errorf("a small state does not wait for its search: %v, %v", f, err)
 		}
 	})
 }

@@ -164,7 +164,7 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from ident
 		return referee.Receive(c)
 	case kind == pb.QuestionKind_QUESTION_KIND_PART && !answer.Unavailable:
 		return b.takeSupply(ctx, answer, party)
-	case trace.IsRetake(answer.Task.Spec, answer.Ask, answer.Answer):
+	case isLargeRetake(answer):
 		return b.judgeRetake(ctx, answer, c, enter)
 	case kind == pb.QuestionKind_QUESTION_KIND_SECTION:
 		b.ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c.Accused = l.Accused(r, answer.Ask) })

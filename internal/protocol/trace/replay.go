@@ -151,6 +151,7 @@ func (p *replay) isAt(m *Machine, claimed Hash) error {
 //
 // For one step of an executable it stops there. That answer is judged by that step alone, which [honest.gather] takes as the
 // referee will. And the referee blames nobody for a step that may have two results. So no later step could show a risk in signing.
+// That does not hold for state 0, which no second instance makes again.
 func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, digests [][]byte, err error) {
 	stretch := sh.stretch()
 	if err := p.seek(max(p.marks.states.First, 1) - 1); err != nil {
@@ -202,7 +203,7 @@ func (p *replay) testify(prog program.Program, job Job, sh *shape) (states, dige
 			if err != nil {
 				return nil, nil, err
 			}
-			if digests = append(digests, digest[:]); isChecked && s < p.marks.states.Last {
+			if digests = append(digests, digest[:]); isChecked && s > 0 && s < p.marks.states.Last {
 				return states, digests, nil
 			}
 		}
