@@ -97,7 +97,7 @@ func (w *Worker) release(id workerside.ID) bool {
 // answerWithMemory is reply for a worker that may have to make room first. Unlike a real one, it keeps that room until the upload has ended.
 func (w *Worker) answerWithMemory(a workerside.Reply) {
 	spec := a.Task.Spec
-	if !w.countsMemory(spec) || a.Trace == workerside.None || trace.ReplayTime(spec, a.Ask.Question, time.Hour) == 0 {
+	if !w.countsMemory(spec) || a.Trace == workerside.None || w.hasAtHand(a) || trace.ReplayTime(spec, a.Ask.Question, time.Hour) == 0 {
 		w.reply(a)
 		return
 	}

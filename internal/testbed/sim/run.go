@@ -174,7 +174,7 @@ func (w *Worker) stop(id workerside.ID) {
 // compose returns the answer to a question, or nil if there is none, and what that costs.
 func (w *Worker) compose(a workerside.Reply) (*pb.Answer, bill) {
 	ask, part, isPart := a.Ask, a.Ask.Question.Part, a.Ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_PART
-	if isPart && (part == nil || w.hasParts[a.Trace]) {
+	if w.hasAtHand(a) {
 		return &pb.Answer{}, bill{uploadedBytes: int64(part.GetSize())}
 	} else if isPart {
 		ask = &pb.Ask{Attempt: ask.Attempt, Serial: ask.Serial, Root: ask.Root, Question: trace.StepOf(ask.Question)}
@@ -256,4 +256,10 @@ func (w *Worker) damage(d workerDisk) workerDisk {
 		damaged.traces[id] = &r
 	}
 	return damaged
+}
+
+// hasAtHand reports whether a question is for a part that needs no rebuilding, or for none.
+func (w *Worker) hasAtHand(a workerside.Reply) bool {
+	q := a.Ask.Question
+	return q.Kind == pb.QuestionKind_QUESTION_KIND_PART && (q.Part == nil || w.hasParts[a.Trace])
 }
