@@ -569,6 +569,8 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A node that was down during a drop never came back](storage-4-old-disk-never-sweeps.md)
 - [A staller was drawn for one job again and again](b4-draws-1-a-staller-was-drawn-for-one-job-again-and-again.md)
 - [On a busy leader every request stood in one line, and the whole fleet was sent away](b4-fleet-4-every-request-stood-behind-the-judge.md)
+- [A retake waited behind the hearing of another dispute](b5-dispute-1-a-retake-waited-behind-a-hearing.md)
+- [Two nodes heard one state](b5-dispute-2-two-nodes-heard-one-state.md)
 
 ## One rule had two copies, or a path lacked it
 
