@@ -157,6 +157,9 @@ their notes, and wait. Keep that folder off the disk of DIR.`,
 				return cli.BadInput(err)
 			case errors.Is(err, replica.ErrUnseated):
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it is the right one, stop the other first, and then start this one.")
+			case errors.Is(err, rollback.ErrOvertaken):
+				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it has the right ledger, switch the restored nodes off, and "+
+					"start every node once with --lost "+replica.EveryNode(len(cfg.Nodes))+".")
 			case errors.Is(err, rollback.ErrRival):
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it has the right ledger, switch that node off first, and then start this one.")
 			case errors.Is(err, rollback.ErrBehind):

@@ -176,8 +176,10 @@ func (b *Notebook) watch(ctx context.Context, j *Judge) (map[string][]byte, erro
 			now.claims[claim.History] = max(now.claims[claim.History], claim.Epoch)
 			switch echoed := wasEchoed(j, claim, notes); {
 			case wasTakenBack(claim, notes), echoed && !b.shelvedAll:
+			case claim.History == j.overtakenBy.History, b.shelvedAll && !b.startedInSpiteOf(j, claim):
+				j.giveWayTo(claim)
 			case !b.startedInSpiteOf(j, claim):
-				j.Meet(n.Claim)
+				j.meet(claim, ErrRival)
 			case !echoed && claim.Epoch == now.claims[claim.History]:
 				now.unechoed[claim.History] = n.Claim
 			}

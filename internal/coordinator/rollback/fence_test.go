@@ -6,8 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
-
-	"github.com/twinstep/twinstep/internal/testbed/known"
+	"time"
 )
 
 func (w *world) must(errs ...error) {
@@ -148,17 +147,53 @@ func TestAStartInSpiteOfARestoreDecidesNothingElse(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnAutomaticStartTakesARestoreBack(t *testing.T) {
-	known.Failing(t, "b2-upgrades-2", "the replaced ledger has confirmed a write")
-	old, bucket := found(t, 1), &pail{objects: map[string][]byte{}}
-	running := old.greet(bucket)
-	old.restore("B", 0).greet(bucket)
-	if err := old.confirm(running); !errors.Is(err, ErrRival) {
+// restart begins a run of the node, as a service manager does, and tries a write.
+func (w *world) restart(bucket *pail, lost ...int) error {
+	w.t.Helper()
+	w.must(w.start(lost...))
+	notes := &Notebook{shelf: bucket.shelf("note."), answers: bucket.shelf("note.")}
+	texts, err := notes.shelf.all(w.t.Context())
+	w.must(err)
+	notes.shelved, notes.shelvedAll = signedOnes(texts), true
+	return w.confirm(notes)
+}
+
+func TestANodeThatRanOnThroughARestoreTakesItBackOnlyWithLost(t *testing.T) {
+	for _, chosen := range []string{"restored", "old"} {
+		eachSize(t, func(old *world) {
+			bucket := &pail{objects: map[string][]byte{}}
+			running := old.greet(bucket)
+			restored := old.restore("B", time.Hour, old.history)
+			notes := restored.greet(bucket)
+			if err := old.confirm(running); !errors.Is(err, ErrRival) {
+				t.Fatalf("the running node goes on: %v", err)
+			}
+			for range 3 {
+				if err := old.restart(bucket); !errors.Is(err, ErrOvertaken) {
+					t.Fatalf("a write in the replaced ledger gives %v", err)
+				}
+			}
+			if chosen == "restored" {
+				restored.must(restored.confirm(notes))
+				return
+			}
+			old.must(old.restart(bucket, []int{1, 2, 3}[:len(old.cfg.Nodes)]...), old.restart(bucket))
+			if err := restored.confirm(notes); !errors.Is(err, ErrBehind) {
+				t.Errorf("a write in the restored ledger gives %v", err)
+			}
+		})
+	}
+}
+
+func TestANodeThatWasOvertakenJoinsThoseThatHaveTakenTheRestoreBack(t *testing.T) {
+	old, bucket := found(t, 3), &pail{objects: map[string][]byte{}}
+	running, peer := old.greet(bucket), *old
+	peer.dir, peer.cfg.Node = t.TempDir(), 2
+	old.restore("B", 0, old.history).greet(bucket)
+	if err := old.confirm(running); !errors.Is(err, ErrOvertaken) {
 		t.Fatalf("the running node goes on: %v", err)
 	}
-	if old.confirm(old.greet(bucket)) == nil {
-		t.Error("the replaced ledger has confirmed a write")
-	}
+	old.must(peer.restart(bucket), old.restart(bucket))
 }
 
 // A garblingPail changes what it gives.

@@ -28,10 +28,16 @@ var ErrBehind = errors.New("this node's disk lacks what the cluster has confirme
 // ErrRival is why a node stops for a restored one that has confirmed nothing yet. It does not hold at the next start, so that restore can be taken back.
 var ErrRival = errors.New("another node has been restored from a backup: it runs another ledger than this node, and both must not confirm writes")
 
+// ErrOvertaken is an [ErrRival] that does hold at the next start. A restore begins by stopping every node, so one
+// that has gone on running is out of the operator's hands. Its next start may be automatic, and must take nothing back.
+var ErrOvertaken = fmt.Errorf("%w; this node was still running then, so a start does not take that restore back", ErrRival)
+
 const (
 	eraFile = "era"
 	// doubtFile has a milestone that the ledger did not bear out. The cure may be another node's disk, so each start judges it again.
 	doubtFile = "doubt"
+	// overtakenFile has the claim of a restore that was made while this node ran. See [ErrOvertaken].
+	overtakenFile = "overtaken"
 	// See [Judge.SetUnmarked].
 	unmarkedFile = "no-milestones"
 )
@@ -69,6 +75,8 @@ type Judge struct {
 	era    era
 	doubt  milestone // from an earlier start, or zero
 
+	overtakenBy     milestone // likewise
+	overtaken       sync.Once // writes overtakenFile
 	unmarked        flag
 	doubted, proven sync.Once // each writes doubtFile
 
@@ -86,7 +94,7 @@ func NewJudge(cfg *config.Config, dataDir string, l Ledger, log *slog.Logger) (j
 	if j.key, err = cfg.CA.MarkKey(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(j.load(doubtFile, &j.doubt), j.unmarked.open(dataDir, unmarkedFile)); err != nil || !j.lone() {
+	if err := errors.Join(j.load(doubtFile, &j.doubt), j.load(overtakenFile, &j.overtakenBy), j.unmarked.open(dataDir, unmarkedFile)); err != nil || !j.lone() {
 		return j, err
 	}
 	var last era
@@ -204,11 +212,26 @@ func (j *Judge) SetUnmarked(is bool) error { return j.unmarked.set(is) }
 
 // Meet takes the milestone of a running node of another history. Unless that was given up, this node stops.
 func (j *Judge) Meet(signed string) {
-	m, ok := j.open(signed)
-	if ok && j.ledger.Ready() && m.History != j.ledger.History() && !j.hasGivenUp(m) && j.judge(m) == nil {
-		j.doubted.Do(func() { j.keepDoubt(m) }) // for its epoch, which --lost must pass
-		j.stop(ErrRival)
+	if m, ok := j.open(signed); ok {
+		j.meet(m, ErrRival)
 	}
+}
+
+func (j *Judge) meet(m milestone, why error) {
+	if j.ledger.Ready() && m.History != j.ledger.History() && !j.hasGivenUp(m) && j.judge(m) == nil {
+		j.doubted.Do(func() { j.keepDoubt(m) }) // for its epoch, which --lost must pass
+		j.stop(why)
+	}
+}
+
+// giveWayTo takes the claim of a restore that was made while this node ran, in this start or an earlier one.
+func (j *Judge) giveWayTo(claim milestone) {
+	j.overtaken.Do(func() {
+		if err := j.store(overtakenFile, claim); err != nil {
+			j.log.Error("cannot store that the cluster was restored elsewhere, so the next start will take that restore back", "error", err)
+		}
+	})
+	j.meet(claim, ErrOvertaken)
 }
 
 func (j *Judge) judge(m milestone) error {
