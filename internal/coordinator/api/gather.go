@@ -75,7 +75,7 @@ func (c *fileChecker) checkGathering(files []*pb.Mount) error {
 
 // gather returns the jobs as they are to be logged. The inputs that it makes are on this node only.
 func (s Lab) gather(ctx context.Context, given []*ledgerpb.StagedJob, copies copies) ([]*ledgerpb.StagedJob, error) {
-	jobs, made := slices.Clone(given), map[[sha256.Size]byte]*pb.Mount{}
+	jobs, made := slices.Clone(given), gatherings{}
 	for i, original := range given {
 		if fitInTask(original.Spec.Files) {
 			continue
@@ -87,27 +87,40 @@ func (s Lab) gather(ctx context.Context, given []*ledgerpb.StagedJob, copies cop
 				job.Spec.Files = append(job.Spec.Files, run[0])
 				continue
 			}
-			spelled, _ := proto.Marshal(&pb.Spec{Files: run}) // it has come out of a message
-			key := sha256.Sum256(spelled)
-			if made[key] == nil {
-				m, err := s.gatherRun(ctx, run, copies, s.Blobs.Glance)
-				if err != nil && !isJobsFault(err) && ctx.Err() == nil { // the bucket or a damaged copy may be at fault
-					m, err = s.gatherRun(ctx, run, copies, s.Blobs.Spool)
-				}
-				if isJobsFault(err) {
-					return nil, apierror.Invalid("job %q cannot gather its outputs: %w", job.Name, err)
-				} else if err != nil {
-					return nil, apierror.Unavailable("cannot gather the outputs for %q: %w", job.Name, err)
-				}
-				made[key] = m
+			input, err := s.gatherOnce(ctx, made, job.Name, run, copies)
+			if err != nil {
+				return nil, err
 			}
-			job.Spec.Files = append(job.Spec.Files, made[key])
+			job.Spec.Files = append(job.Spec.Files, input)
 			for _, m := range run {
-				job.Copied = append(job.Copied, &pb.Mount{Name: m.Name, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Root: made[key].Root})
+				job.Copied = append(job.Copied, &pb.Mount{Name: m.Name, From: m.From, OutputOf: m.OutputOf, ChangedNs: m.ChangedNs, Root: input.Root})
 			}
 		}
 	}
 	return jobs, nil
+}
+
+// gatherings are the inputs that one call has made, by the digest of their runs.
+type gatherings map[[sha256.Size]byte]*pb.Mount
+
+// gatherOnce makes one input of a run of outputs. The first may be an input that was gathered before, whose files under the others' names are then left out.
+func (s Lab) gatherOnce(ctx context.Context, made gatherings, job string, run []*pb.Mount, copies copies) (*pb.Mount, error) {
+	spelled, _ := proto.Marshal(&pb.Spec{Files: run}) // it has come out of a message
+	key := sha256.Sum256(spelled)
+	if made[key] != nil {
+		return made[key], nil
+	}
+	m, err := s.gatherRun(ctx, run, copies, s.Blobs.Glance)
+	if err != nil && !isJobsFault(err) && ctx.Err() == nil { // the bucket or a damaged copy may be at fault
+		m, err = s.gatherRun(ctx, run, copies, s.Blobs.Spool)
+	}
+	if isJobsFault(err) {
+		return nil, apierror.Invalid("job %q cannot gather its outputs: %w", job, err)
+	} else if err != nil {
+		return nil, apierror.Unavailable("cannot gather the outputs for %q: %w", job, err)
+	}
+	made[key] = m
+	return m, nil
 }
 
 func isJobsFault(err error) bool {
@@ -134,11 +147,14 @@ func (s Lab) gatherRun(ctx context.Context, run []*pb.Mount, copies copies, open
 		}
 		reading.Wait()
 		for i, m := range some {
+			if m.OutputOf == "" {
+				parts[i].LeavesOut = placesOf(run[1:]).hold
+			}
 			if errs[i] == nil {
 				errs[i] = cmp.Or(ctx.Err(), g.Add(parts[i]))
 			}
 			if errs[i] != nil {
-				return fmt.Errorf("%s of %s: %w", m.From, m.OutputOf, errs[i])
+				return fmt.Errorf("%s of %s: %w", m.From, cmp.Or(m.OutputOf, "the outputs that were gathered before"), errs[i])
 			}
 		}
 		return nil

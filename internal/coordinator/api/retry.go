@@ -69,6 +69,12 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	header := describe(&pb.SubmitRequest{Batch: name, Options: options}, plan.jobs)
 	header.RetryOf, header.Temporary = old.Id, old.Temporary
 	header.ClockSecond = 0 // each job keeps its own
+	made := gatherings{}
+	for i := 0; i < len(plan.jobs) && !files.repeat; i++ {
+		if err := s.regather(ctx, made, plan.jobs[i], plan.swaps[i], files.copies); err != nil {
+			return nil, err
+		}
+	}
 	batch, err := s.enter(ctx, header, plan.jobs, files.copies)
 	if err != nil {
 		return nil, err
@@ -81,6 +87,8 @@ type retryPlan struct {
 	jobs []*ledgerpb.StagedJob
 	// Their mounts that were gathered, or now name the retry of a wrong output, and have yet to be filled in.
 	redirected []*pb.Mount
+	// Each job's, for [Lab.regather].
+	swaps [][]swap
 	// As in a RetryResponse.
 	needs string
 	heirs []string
@@ -118,12 +126,25 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 			return plan, errDropped("large inputs or the program", b)
 		}
 		// A copy of a wrong output gives way to that output, and so to its retry.
-		if slices.ContainsFunc(job.Copied, func(c *pb.Mount) bool {
+		wrong := slices.DeleteFunc(slices.Clone(job.Copied), func(c *pb.Mount) bool {
 			_, source := ledger.ReadSource(r, c)
-			return isGathered(c) && lacking.spoilt(source)
-		}) {
+			return !isGathered(c) || !lacking.spoilt(source)
+		})
+		if len(wrong) > 0 && !standApart(job, wrong) {
 			scatter(job)
+			wrong = nil
 		}
+		var swaps []swap
+		for _, c := range wrong {
+			batch, source := ledger.ReadSource(r, c)
+			if batch, source = lacking.replacement(r, retries, batch, source); !lacking.sound(source) {
+				return retryPlan{needs: batch.Name}, nil
+			}
+			c.OutputOf = batch.Name + "/" + source.Name
+			m := &pb.Mount{Name: c.Name, From: c.From, OutputOf: c.OutputOf, ChangedNs: c.ChangedNs}
+			swaps, plan.redirected = append(swaps, swap{c.Root, m}), append(plan.redirected, m)
+		}
+		plan.swaps = append(plan.swaps, swaps)
 		var copied []*pb.Mount
 		for _, c := range job.Copied {
 			if _, source := ledger.ReadSource(r, c); !lacking.spoilt(source) && ledger.MayBuildOn(r, c) {

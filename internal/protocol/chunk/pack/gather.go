@@ -26,6 +26,8 @@ type Part struct {
 	mount    folder.Mount
 	chunks   chunk.Store
 	maxBytes uint64
+	// LeavesOut, unless it is nil, says which of its files are not to be added.
+	LeavesOut func(name string) bool
 }
 
 // ReadPart reads a mount's files into memory, as far as they fit in so many bytes. The disk must stay open for the rest.
@@ -38,7 +40,7 @@ func ReadPart(disk Disk, m *pb.Mount, aheadBytes uint64) (Part, error) {
 		return Part{}, err
 	}
 	ahead := chunk.Map{}
-	p := Part{folder.Mount{Name: m.Name, From: m.From, Root: chunk.Digest(m.Root), Time: m.ChangedNs}, NewStack(ahead, r), m.Pack.Size}
+	p := Part{mount: folder.Mount{Name: m.Name, From: m.From, Root: chunk.Digest(m.Root), Time: m.ChangedNs}, chunks: NewStack(ahead, r), maxBytes: m.Pack.Size}
 	return p, p.mount.EachGiven(NewStack(ahead, Recorder{r, ahead}), p.maxBytes, func(name string, size uint64, _ time.Time, _ bool, contents io.Reader) error {
 		if size > aheadBytes {
 			return nil
@@ -56,7 +58,9 @@ const maxGatheredBytes = content.MaxPackBytes - 1<<30 // the rest is for the tai
 // Add copies a part's files. They replace earlier ones of the same names.
 func (g *Gathering) Add(p Part) error {
 	return p.mount.EachGiven(p.chunks, p.maxBytes, func(name string, size uint64, changed time.Time, isExecutable bool, contents io.Reader) error {
-		if uint64(g.w.size)+size > maxGatheredBytes || len(g.catalogue.files) >= folder.MaxEntries {
+		if p.LeavesOut != nil && p.LeavesOut(name) {
+			return nil
+		} else if uint64(g.w.size)+size > maxGatheredBytes || len(g.catalogue.files) >= folder.MaxEntries {
 			return ErrTooMuch
 		} else if !folder.ValidName(name) {
 			return fmt.Errorf("%.80q: %w", name, folder.ErrBadName)

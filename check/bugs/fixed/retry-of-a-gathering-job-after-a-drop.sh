@@ -2,7 +2,7 @@
 # `drop` keeps the outputs that a later batch uses (P92), and `retry` follows the chain (P72, P124).
 # Here one job gathers 70 members, their batch is dropped, and an audit then finds that colluders got some of them wrong.
 # CONTROL=1 leaves out the drop. MEMBERS=20 keeps it, and passes too, since so few are not gathered. It needs cc.
-here=$(dirname "$(realpath "$0")"); . "$here/../cluster.bash"
+here=$(dirname "$(realpath "$0")"); . "$here/../open/cluster.bash"
 cluster
 cc -O2 -w -x c -o model - <<'C' && mkdir trial && (cd trial && ts program add model -- ../model 1 </dev/null >>../log 2>&1) || unsure "program add"
 #include <stdio.h>
@@ -29,4 +29,7 @@ ts alarms --json 2>/dev/null | jq -r .batch | grep -qx tue || unsure "tue has no
 ts wait mon >>log 2>&1
 ts retry tue --wait >said 2>&1; status=$?
 [ "$(ts results tue-retry --json 2>/dev/null | jq -r .outcome)" = accepted ] || bad "retry exited $status, and the gathering job cannot be run again: $(tail -n 1 said)"
+mkdir -p in && for n in $(seq 0 $((${MEMBERS:-70} - 1))); do ./model "$n" && mv out "in/$n"; done
+./model 0 $(seq -f in/%g 0 $((${MEMBERS:-70} - 1))) && ts results tue-retry --out retried >>log 2>&1 || unsure "the download: $(tail -n 1 log)"
+cmp -s out retried/mean/out || bad "the retry's output is not that of a native run"
 good "retry exited $status, and tue-retry is accepted"
