@@ -56,21 +56,35 @@ def profile(rig: Rig, args: list[str]) -> Row:
             "fingerprints_percent": round(percent_in(report, "xxh3"), 2), "sha256_percent": round(percent_in(report, "sha256"), 2)}
 
 
+def finish(rig: Rig, args: list[str]) -> Row:
+    """Waits for the job's check, and compares its output with a bare run's."""
+    if (reply := rig.client.call("wait", "sea", limit=None))["status"] != 0:
+        sys.exit(reply["stderr"])
+    print(rig.printed("job", "sea", "only").decode(), file=sys.stderr)
+    rig.once("results", "sea", "--out", out := rig.folder / "out")
+    (bare := rig.folder / "bare").mkdir()
+    (bare / "stdout").write_bytes(subprocess.run([rig.folder / "sea", *args], cwd=bare, check=True, capture_output=True).stdout)
+    return {"right": all(file.read_bytes() == (out / "only" / file.name).read_bytes() for file in bare.iterdir())}
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bin", type=Path, help="the twinstep to measure")
     parser.add_argument("--mib", type=int, default=4096, help="the model's memory; the whole run needs three times as much")
     parser.add_argument("--time-steps", type=int, default=900, help="each takes about 0.17 s for each GiB")
+    parser.add_argument("--whole", action="store_true", help="go on until the job is accepted, and check its output")
     parser.add_argument("--port", type=int, default=7400)
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         rig = Rig(flags.bin.resolve(), Path(folder), 1, flags.port, [], "", None)
         try:
-            figures = profile(rig, [str(n) for n in (1, flags.mib, flags.time_steps, HISTORY_FILES, HISTORY_MIB)])
+            figures = profile(rig, args := [str(n) for n in (1, flags.mib, flags.time_steps, HISTORY_FILES, HISTORY_MIB)])
+            if flags.whole:
+                figures |= finish(rig, args)
         finally:
             rig.stop()
     print(json.dumps(figures))
-    return int(figures["fingerprints_percent"] + figures["sha256_percent"] > TARGET_PERCENT)
+    return int(figures["fingerprints_percent"] + figures["sha256_percent"] > TARGET_PERCENT or not figures.get("right", True))
 
 
 if __name__ == "__main__":
