@@ -16,7 +16,7 @@ A timer opened the cluster, and the bucket's note was written in the background.
 
 By [the rules](../no-timer-says-current.md), a write waits for the bucket's note, and a start waits for the bucket. With none, it waits for the fleet or the operator.
 
-With no bucket, a worker or an operator that has seen no more than the images still opens them. So does a worker that enrols anew. Outcomes that are read while the bucket fails are in no note there.
+With no bucket, a worker or an operator that has seen no more than the images still opens them. So does a worker that enrols anew. Outcomes that are read while the bucket fails are in no note there, which is [a limit](../histories-that-look-alike.md#old-images-lack-outcomes-that-were-read-while-the-bucket-was-failing).
 
 ## Test
 

@@ -1,7 +1,7 @@
 # A right output gets an alarm on one party's word
 
 Ids: b2-known-30
-State: open
+State: a limit: [the argument](../histories-that-look-alike.md#an-alarm-on-one-partys-word)
 Found by: a review of the problems that were known at 88c8937c
 
 ## How it showed
@@ -26,4 +26,4 @@ None.
 
 ## What else was tried or weighed
 
-Nothing has been built since 88c8937c. The review proposed to leave such a result blocked and withheld, and to let `retry` take it. A true alarm would then come later.
+The review proposed to leave such a result blocked and withheld, and to let `retry` take it. A true alarm would then never come in a fleet with no trusted worker.

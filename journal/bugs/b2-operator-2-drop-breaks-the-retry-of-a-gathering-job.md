@@ -1,7 +1,7 @@
 # After `drop`, a job that gathered an ensemble cannot be retried
 
 Ids: b2-operator-2
-State: open
+State: fixed, unless a wrong member shares its place with another
 Found by: an independent test of the operator's tools, on 88c8937c
 
 ## How it showed
@@ -14,18 +14,18 @@ Gathering keeps only the copy, so `drop` frees the sound members' outputs. `retr
 
 ## Fix
 
-None was built, for lack of time.
+A retry takes the input that the job had, leaves out what lies under the wrong members' names, and adds their retries. It reads no sound member's output.
 
 ## Test
 
-`check/bugs/open/operator/2-drop-breaks-the-retry-of-a-gathering-job.sh` is expected to fail.
+`check/bugs/fixed/retry-of-a-gathering-job-after-a-drop.sh` had been expected to fail, and now also compares the output with a native run's. `TestARetryGathersTheSameFilesWithoutTheSoundOutputs` has a wrong member with a file too many.
 
 ## Cost
 
-None.
+Such a retry now needs the gathered input, even if the members' outputs are still there.
 
 ## What else was tried or weighed
 
-A retry could take the sound members' files from the old copy. But the copy does not say whose each file is. Where members share a directory, a wrong member's file would pass for a sound one's. So that is safe only for members whose names do not overlap.
+The copy does not say whose each file is. Where members share a directory, a wrong member's file would pass for a sound one's. So such a job is still gathered from the originals, and is refused by name after a drop. `BATCH/*` always gives each member a name of its own.
 
 Keeping the originals until the gathering job is dropped would work for all, but `drop` would then free nothing.

@@ -1,7 +1,7 @@
 # A replaced node that had restarted before a restore took that restore back
 
 Ids: b2-upgrades-2
-State: fixed for a start from before the restore; open for an automatic start after it
+State: fixed for a node that ran on through the restore; [a limit](../histories-that-look-alike.md#a-restore-is-taken-back-by-a-boot) for one that was off
 Found by: an independent test of backups, restores and upgrades, on f095d7c4
 
 ## How it showed
@@ -16,15 +16,15 @@ A restore's claim counted as overruled by the start if it was in the run's first
 
 It counts so only if the start itself read it, or if a note shows that it was taken back before. Any other claim stops the node.
 
-A later automatic start still takes the restore back, until that has confirmed a write.
+A node that had read the bucket, and then sees a new claim, also stores that claim. No later start takes that restore back, unless it has `--lost` or the other nodes have done so.
 
 ## Test
 
-`TestAStartThatCouldNotSeeARestoreDoesNotTakeItBack` in `internal/coordinator/rollback` failed first. The tester's script passes. `TestKnownBugAnAutomaticStartTakesARestoreBack` shows what is left.
+`TestAStartThatCouldNotSeeARestoreDoesNotTakeItBack` in `internal/coordinator/rollback` failed first. The tester's script passes. `TestANodeThatRanOnThroughARestoreTakesItBackOnlyWithLost` has the restart, which had been a test that was expected to fail.
 
 ## Cost
 
-To take a restore back while the bucket is down needs a second start once it is up.
+To take a restore back while the bucket is down needs a second start once it is up. A cluster that is stopped by a restore which somebody made by mistake needs `--lost`, where a restart was enough.
 
 ## What else was tried or weighed
 

@@ -27,4 +27,5 @@ None.
 
 ## What else was tried or weighed
 
-The bar could be on the machine, so that each has one run. But draws and `anyNewParty` know only parties.
+The bar could be on the machine, so that each has one run. But draws and `anyNewParty` know only parties. While its sound machine is away, the party would then miss draw after draw, until those were used up too.
+So a fix needs the ledger to wait for one machine, and the scheduler to draw none meanwhile. The block is shown, the output stays withheld, and `audit` ends it.
