@@ -201,6 +201,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A restore says what it is](restore-says-what-it-is.md) | Guessing from addresses had left eight bugs open. |
 | [Which tokens survive a restore](tokens-after-a-restore.md) | Three ways of merging lists had let dead tokens work. |
 | [No timer says that a ledger is current](no-timer-says-current.md) | Old machines confirmed writes once 5 s had passed. |
+| [Three faults stay, since two histories look alike](histories-that-look-alike.md) | By argument: a boot that takes a restore back, outcomes read while the bucket fails, and an alarm on one party's word. |
 | [No log ever holds two versions](upgrades.md) | By argument: replicas could otherwise part in silence. |
 | [Every write of a node asks one budget of disk](one-budget-of-disk.md) | One audit could stop all three nodes. |
 
