@@ -25,7 +25,7 @@ def play(rig: Rig, links: Links, flags: argparse.Namespace) -> Row:
     rig.leader()
     if (reply := rig.client.call("program", "add", "sea", "--jail-only", "--", "../sea", *args, cwd=lab, limit=None))["status"] != 0:
         sys.exit(reply["stderr"])
-    machines = [Machine("ada", up_mbit=flags.honest_mbit), Machine("eve", f"{flags.kind}:step={flags.step}", up_mbit=flags.cheat_mbit)]
+    machines = [Machine("ada", up_mbit=flags.honest_mbit, disk="2TB"), Machine("eve", f"{flags.kind}:step={flags.step}", up_mbit=flags.cheat_mbit, disk="2TB")]
     rig.enrol(machines, loss=0)
     if not flags.replays:
         for node in rig.nodes:

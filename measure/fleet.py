@@ -26,6 +26,7 @@ class Machine:
     turns_s: float = math.inf  # if set, it is honest until then, and counts for nothing afterwards
     up_mbit: float = 0  # 0 is no limit
     down_mbit: float = 0
+    disk: str = ""  # its --disk. The default follows the free space, and a large run reserves far more than it writes.
     pace: float = 1  # in a workload with a "core_share", it gets this part of that
 
     @property

@@ -35,7 +35,7 @@ def profile(rig: Rig, args: list[str]) -> Row:
     if (reply := rig.client.call("program", "add", "sea", "--jail-only", "--", "../sea", *args, cwd=lab, limit=None))["status"] != 0:
         sys.exit(reply["stderr"])
     adding_s = time.monotonic() - began
-    rig.enrol([Machine("ada"), Machine("bob")], loss=0)
+    rig.enrol([Machine("ada", disk="2TB"), Machine("bob", disk="2TB")], loss=0)
     (batch := rig.folder / "batch.jsonl").write_text(json.dumps({"name": "only", "program": "sea", "args": args}))
     rig.once("submit", batch, "--batch", "sea")
     while not (name := first_attempt(rig).get("worker")):

@@ -176,6 +176,8 @@ class Rig(Cluster[Metered]):
         m = self.machines[i]
         command = [self.client.binary, "worker", "--name", f"w{i}", "--token-file", self.folder / f"{m.owner}.token",
                    "--slots", m.slots, "--drop", self.loss, *self.flags]
+        if m.disk:
+            command += ["--disk", m.disk]
         if m.notice_s:
             command += ["--grace", f"{m.notice_s:.3f}s"]
         if m.interchangeable:
