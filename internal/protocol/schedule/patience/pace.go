@@ -22,6 +22,10 @@ func earned(a *estimate.Attempt) time.Duration {
 		return 0
 	}
 	trials := float64(steps(a)) / float64(max(a.Job.Steps, 1))
+	// The timing of a short trial is mostly its start, which can take a second on a busy node. So the limit holds in steps too.
+	if trials > mostEarnedTrials*estimate.UnknownSlowness {
+		return 0
+	}
 	return min(estimate.Duration(a.Timing.Slowest*a.Job.Work*a.Turns()*min(trials*estimate.UnknownSlowness, mostEarnedTrials)), mostEarned)
 }
 
