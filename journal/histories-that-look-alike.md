@@ -13,7 +13,7 @@ A rule can then only choose which of the two it gets wrong, or do nothing in bot
 
 The disks, the notes, the bucket and the clocks are the same. The restored nodes may be running in both. The last release documents that the first needs nothing but that start, so to ask for a flag would break its procedure.
 
-**No confirmed write is lost in either.** A restore can be taken back only until it has confirmed one, and [the fence](no-timer-says-current.md#with-a-bucket) lets only one of the two ledgers confirm the next.
+**With a bucket, no confirmed write is lost in either.** A restore can be taken back only until it has confirmed one, and [the fence](no-timer-says-current.md#with-a-bucket) lets only one of the two ledgers confirm the next.
 The other stops, and says why. What the second history loses is the operator's choice. To insist on it, they restore again, and that forgets later writes as any restore does.
 
 **One case could be told apart, and is [fixed](bugs/b2-upgrades-2-cut-off-start-takes-a-restore-back.md).** The procedure begins by stopping every node. So a node that has run on through a restore is out of the operator's hands, and its restart by a service manager now takes nothing back.
@@ -41,6 +41,12 @@ The referee has refuted an accepted root. One third party has run the job again,
 
 The ledger has the same roots, rulings and outputs. Only a whole run by somebody who is believed could tell them apart, and that is what cannot be had. A fourth party would only move the case to four cheats.
 
-The review had proposed to leave the result blocked, with no alarm. But an alarm is in the signed log, and a block is not. So in the first history, a lab that has already downloaded the wrong output would hold a receipt that goes on passing.
+To do nothing in both is possible here: leave the result blocked, with no alarm, as a review had proposed. So this one is a choice. An alarm is in the signed log, is for good, and passes to all that was built on the result. A block is none of those.
+In the first history, which is far the likelier, a wrong output would then never get its alarm in a fleet with no trusted worker.
 The first history needs only the two colluders who are already proven. The second needs a third cheat, a false step that changes no output, and no trusted worker, and it costs one `retry` of a run that was indeed false.
 The alarm's reason is true in both: "the referee refuted its root, and another run gave another output".
+
+## An independent attempt to break the arguments
+
+The first two stood, once the first said that it needs a bucket. So did [the older one about files' times](bugs/b2-known-26-verify-ignores-times.md).
+In the third we had claimed that an alarm makes an earlier receipt fail. That is false, and the reader asked us to say that a block is a choice which exists. It was all by reading.

@@ -29,3 +29,7 @@ Such a retry now needs the gathered input, even if the members' outputs are stil
 The copy does not say whose each file is. Where members share a directory, a wrong member's file would pass for a sound one's. So such a job is still gathered from the originals, and is refused by name after a drop. `BATCH/*` always gives each member a name of its own.
 
 Keeping the originals until the gathering job is dropped would work for all, but `drop` would then free nothing.
+
+## Attempt to break it
+
+An independent reading found no way for a wrong member's file to stay, or for a later alarm to miss the retry.

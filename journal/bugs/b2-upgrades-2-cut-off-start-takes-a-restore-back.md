@@ -35,3 +35,5 @@ Taking back could need a flag. But the last release documents that a start on th
 ## Attempt to break it
 
 An independent tester: The script passes, and starts without the bucket are harmless once a user has written. Before that, such a start stops a cluster whose restore was already taken back, even after it has ended a batch: b2-lasts-2.
+
+An independent reading of the stored claim found nothing: a minority that ran on rejoins once the others have written, and `--lost` passes it.

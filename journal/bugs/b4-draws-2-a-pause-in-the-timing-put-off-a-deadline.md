@@ -34,3 +34,4 @@ The simulator uses this estimate too. Its gates pass with the change.
 ## Attempt to break it
 
 An independent reading followed all three callers, and found none that reports a run as whole when it was cut short. It noted that the clock which stands during reads could give a time below zero. Such a time is now left out.
+A second reading, of the limit in steps, found no new move for a cheat, which could always earn nothing by signing nothing.
