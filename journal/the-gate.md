@@ -88,3 +88,23 @@ The other failures were waits that ran out, and each passed when it was run agai
 
 Some steps were then run on 41a3b70d, with a third of the time still stolen. The scripts and `drill attack` passed. GROMACS, cdo and `exec_as_mpirun` ran out of time, and passed by themselves.
 `TestAfterALostMajorityWorkersWaitForTheRevocationsInTheBucket` failed once, by a race that is not mended: the revoked worker is rightly refused and exits, and the test takes that for a failure if the other has yet to connect.
+
+## A third pass, after a refusal
+
+The gate then refused a0b6ae58, after 3,037 s, with eight failing tests. One was the planted bugs, whose searches ran out of their ten minutes of the clock at idle priority.
+The others were tests with real processes, and [have an entry of their own](waiting-in-tests.md).
+
+| change | gain | price |
+| --- | --- | --- |
+| All planted bugs are in one build. Each function that has one becomes a switch over copies of its body, and the environment picks the bug. | 64 builds of about 30 s became two. The step fell from 3,145 s of the processor, on a host that stole more, to 1,200. | A run with no bug has to show that the planting itself breaks nothing. It costs about 150 s, and is in the next row's figure. |
+| Six bugs name the part of the search that found them last, and that part is tried first. | From 1,200 s to 450. | None: if that part no longer finds the bug, all is searched as before. |
+| A planted bug's search has no limit of the clock. | It cannot fail by load. | |
+| The detector no longer watches the tests of the ledger, the scheduler and the simulator in the gate. `.ci/extra` has them. | 1,400 s. | None that we know: that code starts no goroutine, and a node's tests call it under the detector. |
+| The matrix of cheats is a step of its own, and comes after the steps with a long serial part. | It used to wait behind the ledger's serial tests, which idle priority starves. So it began late, and ended last. | |
+| Debian's packages are installed beside the first build. | About a minute on a fresh machine. | |
+
+**Wrong guesses.** The second pass said that compiling was not most of a planted bug's cost. By now it was two thirds, since the game had moved into a package that everything imports.
+We also took idle priority for free. On a host that gives the machine only a share of its cores, work at idle priority uses up that share too, and the timed lanes slow down with it.
+
+**What we did not do.** The matrix is the dearest step, with about two million matches. Its profile is still flat: the ledger has 29%, the auditor 22%, and the players 35%.
+Playing only some of its 33 lengths would save an hour of the processor, but every check of a promise was to stay in the gate as strict as it is.
