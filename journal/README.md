@@ -72,6 +72,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Keep the parties that are beyond doubt for first runs](starters-beyond-doubt.md) | With most parties in doubt, 94 jobs of 300 need a third run, against 140. |
 | [Finish a lost run, and do not repeat it](finishing.md) | A lost run costs the trusted workers half as much. |
 | [Cuts and trusted spans were sized, and not built](spans.md) | They would take 0.05 off two hard nights that miss their targets by 0.25 and 0.35 (simulated). |
+| [Twins and drawn spans were built, and not kept](twins.md) | They gain nothing on the hard nights, and 0.3 for a batch that is smaller than its fleet (simulated). |
 | [Tell a long job from a slow machine by the pace of its steps](long-or-slow.md) | A batch with one machine that crawled took 2.8 runs, against 6. |
 | [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. Stalling volunteers hold a job of 10 s for 4 minutes at worst. |
 | [Each owner has a budget](budgets.md) | It limits a party to about 1% of its size in trusted work. |

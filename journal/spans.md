@@ -67,6 +67,7 @@ None of these gained over 0.03 on any night, with 40 to 100 seeds, and most lost
 Four of the targets are about what the night takes with no mishap at all, so cheaper mishaps cannot meet them. The last job is two runs in turn and a queue between them, and the draw is the reason for both.
 
 One oracle gained more: 0.13 and 0.15, if a spare machine's run beside an ordinary first took half of its time. For that, a party must be drawn for the first half while the run goes on, and its run and its queue are not in that figure.
+We have since [built that, and twins](twins.md). With their runs and their queues, they gain nothing on these nights.
 
 ## The large night
 
