@@ -41,3 +41,8 @@ On real processes 6 of the 24 jobs were replayed, and `owner`, `status` and the 
 - The wait is for all of an owner's new machines, so one bad pod delays its sound neighbours until one of them has ended a run.
 - A machine that ends one short run in each life has lasted, and starts no loop.
 - A volunteer who takes a new owner's name each time is held only by the [newcomers' budget](volunteers.md).
+
+## Machines that all live briefly
+
+The wait [starved an owner](bugs/b5-schedule-1-brief-machines-never-got-a-run.md) whose machines die by the clock, even when the runs had become short enough for them. So one new machine is now tried after a rest, which is the limit on the wait.
+That is only if the last one that waited had lived for longer than a run. Otherwise it is after 16 rests, in case that figure is out of date. To forget the loop after an hour would have cost two or three lives each time.

@@ -39,3 +39,21 @@ All are now within 0.08. For the last we first blamed the rule that lets any wor
 - A lab whose lengths are far too low is charged only as its runs end, so it can take one whole wave before it pays.
 - A lab whose jobs fit no worker is always behind. The others' new batches then pass no queues, which costs them up to 2 s a run.
 - Trusted slots go to whichever job waits, and not by shares.
+
+## Lengths that are far too high
+
+A lab that came later started level with another's charges, which were the declared lengths, and then [paid for the refund](bugs/b4-second-2-a-refund-took-another-labs-share.md).
+A floor under the refund (f7a087df) cost the first lab up to half of its own share. So a lab now has two figures. Its turns go by estimates, as before. Others are put level only with the time that it has *used*: its ended runs, and the elapsed part of those under way.
+An estimate is also scaled by what the batch's ended runs took, since the typical pace never falls below a quarter of a declared length.
+
+| declared, over true | it came first: before | the floor | **now** | it came second: before | the floor | **now** |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.50 | 0.50 | 0.49 | 0.51 | 0.51 | 0.50 |
+| 4 | 0.58 | 0.55 | 0.48 | 0.50 | 0.50 | 0.51 |
+| 10 | 0.69 | 0.53 | 0.48 | 0.49 | 0.49 | 0.50 |
+| 100 | 0.96 | 0.41 | 0.50 | 0.36 | 0.20 | 0.51 |
+
+Seeds 2 to 4 are within 0.02 of those. We also tried to count a run that is past its estimate by its elapsed time. That includes the wait in a queue, and a lab with runs of 0.5 s fell to 0.38.
+
+The test with longer runs then had too many of the other lab's jobs open. That had been so for 14 of 960 simulated seconds before, and was for 39 now. The cause was older: a batch is young for its first 64 jobs, and those passed other labs' checks in full queues.
+Now only its first wave does, and the count is 0. Beside 30 batches whose lengths are far too low it is still about a quarter of the time, against 15% on a0b6ae58.

@@ -92,3 +92,7 @@ Each gains 0.01 to 0.02 over the five, which is about the error, and is never cl
 `BenchmarkScheduler/100000x4` took 0.50 of a core at f2b19c38, in one run on a host that was overloaded. Earlier runs had 0.34 to 0.38, and the target is 0.25. With 10,000 machines the figure is as it was before labs' shares and overtaking.
 The profile is flat: new views 23%, heartbeats 23%, grants 18%, rankings and draws 14%, stale workers 8% and sweeps 7%. The largest single costs look like misses of the processor's cache.
 One is avoidable. Each round of `feed` reads every hungry worker again, which is 8%. We did not get to that, and it would not be enough.
+
+On a quiet machine of 32 cores, three runs each of a0b6ae58 and of be490d0e's scheduler all had **0.33**, and 0.58 while the fleet got its first runs. They ran side by side, with six simulations.
+Of a profile's 68 s, new views were 18, heartbeats 14, `feed` 13 and draws 9. The largest function is `warm`, with 7 s, and it only waits for memory. The rounds of `feed` are 4 s, so without them the figure would be 0.31.
+We changed nothing. To reach 0.25 the workers and their attempts would have to lie together in memory.

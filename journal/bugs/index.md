@@ -571,6 +571,7 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [On a busy leader every request stood in one line, and the whole fleet was sent away](b4-fleet-4-every-request-stood-behind-the-judge.md)
 - [A retake waited behind the hearing of another dispute](b5-dispute-1-a-retake-waited-behind-a-hearing.md)
 - [Two nodes heard one state](b5-dispute-2-two-nodes-heard-one-state.md)
+- [An owner whose machines all lived under a minute never got a run again](b5-schedule-1-brief-machines-never-got-a-run.md)
 
 ## One rule had two copies, or a path lacked it
 
@@ -1081,3 +1082,4 @@ Each bug stands once, under its main cause. [The overview](README.md) says how t
 - [A node that crashed left a core file](replica-4-crash-left-a-core.md)
 - [On a busy leader every request stood in one line](b4-fleet-4-every-request-stood-behind-the-judge.md)
 - [A refund took another lab's share](b4-second-2-a-refund-took-another-labs-share.md)
+- [`timeline` said that a job had started late, though it was among the first](b5-schedule-2-a-first-job-started-late.md)
