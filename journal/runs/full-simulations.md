@@ -25,3 +25,25 @@ That job's delivery was then passed over as late, and a third party ran it all a
 ## Under attack
 
 `large-attacked` on fe8e7298 gave no result. We stopped it after two and a half hours. At its tenth simulated hour all jobs had started, and 39,928 were open.
+
+## On a0b6ae58
+
+These are seed 1, on one shared core of a busy host. The large nights could not have ended in the time that we had, so we played a quarter of each (`-shrink 4`). No job was given up, and there was no false alarm.
+
+| night | target | ratio | idle, % | trusted work, % | |
+| --- | --- | --- | --- | --- | --- |
+| `lab`, in full | 1.07 | **1.111** | 6.4 | 1.12 | |
+| a quarter of `large` | 1.35 | **1.398** | 23.3 | 0.93 | After 10 hours 270 jobs were open, and after 11 hours two. |
+| a quarter of `large-attacked` | 1.75 | 1.444 | 22.4 | 1.50 | Colluders won five outputs, and each got an alarm. |
+
+The last job of `large` had four ranks and took four hours. It lost three machines, and each time an heir went on.
+
+**The lab's night is worse than its 1.078, and the simulator is the likely cause.** Its last three jobs waited 19 to 37 minutes for an opening, in a run of 15 minutes. That night's jobs only stand for executables.
+Each answer is charged half of the leader's *allowance*, which is for a worker with no checkpoint, and since 08bc956c that is doubled beside a run.
+
+| half of `lab` | seeds 1, 2 and 3 |
+| --- | --- |
+| a0b6ae58 | 1.101, 1.099, 1.104 |
+| be490d0e's scheduler, with answers charged from the checkpoints that a state of 100 MB has | 1.067, 1.085, 1.081 |
+
+That charge is 8e4ff6a2. It is not on the main line, since it changes every simulated test with such jobs, and those were not run with it. e1b49f9c, after it, holds the attacked night to 1.75.
