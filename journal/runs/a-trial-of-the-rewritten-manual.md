@@ -35,12 +35,12 @@ No result was lost, other than those after a backup. Not tried: systemd, the rel
 | Two of `timeline`'s three largest waits were not in the table of remedies. "Admission test", "dispute", "step" and "vouch" were not explained. | Both tables have them. |
 | Getting started never showed a cheat. | It points to `demo --stay`. |
 
-## Messages that mislead, and are not changed
+## Messages that mislead
 
 - `cluster status` calls a node `unreachable` when it has refused the token, and exits 0 even if all have.
 - After a lost majority, the refusal tells the operator to ask the operator. Only the node's log names `operator.token`.
 - `report` offers to "replay a sample" with `--share 1`, which is all.
-- `timeline` said of each job in a batch of three that "it started late in the batch".
+- `timeline` said of each job in a batch of three that "it started late in the batch". df590e34 has since mended that.
 
 ## The pages of rules, against the code
 
