@@ -27,6 +27,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A checker runs pieces side by side, from hints](hints.md) | 100 jobs on an idle fleet take 1.38 run times, against 2.07 (simulated). |
 | [The first delivers while it is checked](early-delivery.md) | The worst of 20 such batches takes 2.07 without hints, against 2.51. |
 | [Both sides sign first, and then send one state between them](one-state.md) | A dispute moves one state over both links, which took 32 s for a model of 4 GiB. Its verdict took 708 s, against a target of 600. The hard nights gain nothing. |
+| [A worker stops at the disputed step](where-a-large-dispute-goes.md) | Four of the seven steps that a worker took again came after the lie. The time of a verdict at 4 GiB was not measured again. |
 | [The quicker link sends an output, or a dispute's state](quicker-link.md) | A machine at 2 Mbit/s no longer doubles a batch's time. `thin_uplinks` takes 2.16, against 2.71 (simulated). |
 | [Which quick reactions pay](quick-reactions.md) | A check beside a dispute with a convict gained 0.19 on `thin_uplinks`, and was taken back, since cheats got its runs. Five other reactions gained 0.08 or less (simulated). |
 | [The lab waits for a machine that has left a dispute](leaving-a-dispute.md) | An old fault, and no regression: the simulated large night had a mean of 1.59. It has 1.45, now that such a machine is bypassed. |

@@ -59,7 +59,7 @@ The simulator sends a worker's uploads one after another, so it has a part wait 
 
 ## What stands in the way
 
-Moving the state is now a twentieth of the time. The rest is computing. A worker takes its whole stretch of eight steps again before it signs, since only the stretch's end is under its root, and then the step once more.
+Moving the state is now a twentieth of the time. The rest is computing. A worker took its whole stretch of eight steps again before it signed, and then the step once more. It now [stops at the step](where-a-large-dispute-goes.md).
 The referee takes a wrong step twice, one after the other, and the second time in the checking translation. To take those two side by side would save a step.
 
 A liar that answers for its marks and then keeps silent about the step still gets the time to rebuild a state. A trusted run from step 0 is no source of parts, even where that would be quicker than both links.

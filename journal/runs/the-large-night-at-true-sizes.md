@@ -92,7 +92,7 @@ The record of both ends there. These stages are read from the hosts' processor t
 So the referee is the longest stage. It seems to have worked twice, which [one copy of the state](../one-state.md) was meant to prevent.
 
 The machine that flipped worked on its answer until 326 s, which is 2.7 times its run: [a retake](../retake.md) repeats the run, and then the stretch in a checking translation. It then went on with another job.
-**We do not know why no verdict had come 169 s later.** A retake needs no referee's run, neither side sent a state, and no node logged anything. It needs to be reproduced: try `measure/dispute.py --kind flip --nodes 3`, with the run's last step.
+**We do not know why no verdict had come 169 s later.** A retake needs no referee's run, neither side sent a state, and no node logged anything. Later we found [a cause that fits](../bugs/b5-dispute-1-a-retake-waited-behind-a-hearing.md).
 All other workers but the trusted ones were drained, and the flipping machine also held a run of the lie's job.
 
 ## Memory and disk
