@@ -51,6 +51,12 @@ These are worked out, for 58 slots of 4 GiB with a limit of 6 GiB.
 Slots that begin together would still write 250 GB at once. So a hash of the job moves its first checkpoint by up to half a gap either way, and the later ones keep that distance. A lock among the slots would spread them
 more evenly, but a run is in a confined child, and would wait with its state in hand.
 
+## One job of 20 GB
+
+`sea 1 19074 10 10 20` was accepted on two workers' word, and its 11 files equal a bare run's. Its six steps took 290 s on one worker and 224 s on the other, on overloaded cores, and a bare run took 61 s later. So this shows only that it ends.
+`program add` took six minutes, and gave it a limit of 27,520 MiB. The job reserves 64 GB of disk, and workers with their default limit of 68 GB did not take it, which `status` said. With `--disk 2TB` they did.
+It began as `measure/overhead.py --mib 19074 --time-steps 10 --whole`, but we restarted the workers and compared the output ourselves. So `--whole` itself has not yet run to its end.
+
 ## What is worse
 
 - A crash loses up to 45 minutes of such a run, and up to 68 before its first checkpoint. A dispute goes back as far. An orderly stop still saves a snapshot.
