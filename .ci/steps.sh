@@ -258,6 +258,15 @@ api_by_curl() { as_root env PORT=8950 deploy/test/curl.sh; }
 
 all_commands_for_races() { deal_commands . -race; }
 
+# The gate lets these wait a quarter of an hour for anything. Here they have the limits of an idle machine, and workers their usual priority.
+strict_waits() {
+	export TWINSTEP_TEST_STRICT=1
+	(deal_commands .)
+	scripts
+	real_programs
+	as_root env TWINSTEP_TEST_STRICT=1 TWINSTEP_THOROUGH=1 go test -count=1 -timeout 80m -parallel 7 -run ScriptsOfFixedBugs ./check/bugs
+}
+
 # The ledger and the scheduler start no goroutine. A node's and the commands' tests, which call them from many, have the detector in the gate.
 rules_for_races() { go test -race -timeout 80m ./internal/protocol/{ledger,schedule} ./internal/testbed/sim; }
 

@@ -291,7 +291,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Where the lines of the ledger and the scheduler are](ledger-size.md) | They have 14,300, and 14 were doubled. To reach 9,700, eight features would have to go. |
 | [A plain `go test` skips the long tests, and CI runs in lanes](test-time.md) | 262 s on two cores, with only Go and an empty build cache. |
 | [CI runs in lanes, and no step waits for chance](the-gate.md) | It is bound by processor time, and not by steps that take turns. |
-| [One limit for every hang, and no test races with the node's replays](waiting-in-tests.md) | Short waits were only one cause of five. No cost that every test pays again was found. |
+| [The gate waits long for a hang, and no test races with the node's replays](waiting-in-tests.md) | Short waits were only one cause of five. No cost that every test pays again was found. |
 | [Test the rules with a matrix, transcripts and a simulator](simulator.md) | The simulator found 11 real bugs. |
 | [One simulator, with the real planner](one-simulator.md) | Its first run showed 499 honest timeouts that neither old tool had. |
 | [Play the large night at its full size](quick-simulator.md) | The lab's night takes 6 minutes in place of 15. The aim for the large one was missed. |

@@ -1,4 +1,4 @@
-# One limit for every hang, and no test races with the node's replays
+# The gate waits long for a hang, and no test races with the node's replays
 
 **Problem.** CI refused a change for seven tests with real processes, and three rehearsals had failed about a dozen others. Most of those passed when they were run again.
 CI's hosts are two or three times slower than ours, and steal time in bursts. A lane there has about 25 tests on 8 cores, so a test may take ten times as long as it does alone.
@@ -7,7 +7,7 @@ CI's hosts are two or three times slower than ours, and steal time in bursts. A 
 
 | cause | how we knew | what we did |
 | --- | --- | --- |
-| A wait for a hang was a guess, from 10 s to 8 minutes. | Most logs said "waited 2m0s in vain" of work that was still going on. | All are one figure, `local.Patience`, of 15 minutes. The shell, Python and JavaScript have the same. |
+| A wait for a hang was a guess, from 10 s to 8 minutes. | Most logs said "waited 2m0s in vain" of work that was still going on. | In the gate, the tests of commands, the real programs and the scripts of bugs wait 15 minutes. See below for the others. |
 | The workers of scripts ran at nice 10, which is the product's default. | Beside busy processes that is a tenth of a share. The desks' workers had always had `--nice 0`. | The tests' workers run at nice 0. One test keeps the default, and checks it. |
 | A trial stops after 30 s of the clock. | `exec_as_mpirun` said so. One freeze of 32 s made the test of `--keep` hang, in one of three tries. CI's log of that test was cut, so this cause is only likely there. | The tests of commands raise the default. Those of a stopped trial always gave `--trial-time`. |
 | A trusted replay rightly takes the place of a late worker. | GROMACS was accepted on the word of north and the referee, while its test waited for a verdict on a worker that never got the job. `hostile` failed so under our load. | 17 scripts and a dozen tests drain the node's slots while they need certain workers. **No limit would have mended these.** |
@@ -21,11 +21,19 @@ CI's hosts are two or three times slower than ours, and steal time in bursts. A 
 | `native` | A slow node sets an admission test of one step, and the drifter first differed in step 3. With the next seed it differs in step 1. |
 | Two tests of an absent liar | `Enrolled` waited for a worker that the test had killed. That passed only while the leader had not noticed. We confirmed one such hang under load, and two more looked the same. |
 
-## What is no longer checked
+## One limit for all went too far
+
+At first every test with real processes got the 15 minutes (b766a9cb), and so did the drills. An independent reading found that this is not as strict: a stall that one of the product's own timers heals would pass.
+
+So all that had never failed by a wait have their old limits again: the drills, the tests of nodes, workers and stores, those in Python and the browser, and `deploy/test`.
+The others still name their old limits, wait by wait. `TWINSTEP_TEST_STRICT=1` puts those in force, with the default trial time, and the default priority in the tests of commands.
+The step `strict_waits` of `.ci/extra` does that, for an idle machine. We have not run that step as a whole.
+
+## What the gate no longer checks
 
 An independent reading found no looser assertion, and no lengthened limit that a document states. But it found these losses:
 
-- A stall that one of the product's own timers heals within 15 minutes now passes. Three scripts in which the wait is the bug's assertion therefore have 280 s, which is under every such timer.
+- In those tests, a stall that heals within 15 minutes passes. Three scripts in which the wait is the bug's assertion therefore have 280 s, which is under every such timer.
 - These tests no longer run with the default priority and trial time. Heirs, hints and a worker with notice no longer run beside a free trusted slot. The scenarios of `check/` keep both.
 - A real hang costs 15 minutes. Under a plain `go test` it shows as Go's own timeout, after ten.
 

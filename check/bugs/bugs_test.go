@@ -13,15 +13,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 )
 
 const (
-	project       = "../.."
-	scriptTimeout = 2 * local.Patience // so that a wait inside the script ends first, and says what it was for
-	sawItsBug     = "the script saw its bug"
+	project   = "../.."
+	sawItsBug = "the script saw its bug"
 )
 
 // Bash and Python exit with 1 after errors of their own too, so a script must also say that it saw its bug.
@@ -73,6 +73,7 @@ func TestScriptsOfFixedBugs(t *testing.T) {
 var binaries string
 
 func TestMain(m *testing.M) {
+	local.Lenient = os.Getenv(local.StrictVariable) == ""
 	m.Run()
 	os.RemoveAll(binaries)
 }
@@ -97,7 +98,7 @@ func play(t *testing.T, script string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*local.Patience(4*time.Minute)) // a wait inside the script ends first
 	defer cancel()
 	// With process ids of its own, a script can signal nothing else, and nothing that it starts outlives it.
 	run := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$0"; exit`, "check/bugs/"+script)

@@ -244,7 +244,7 @@ func TestANodeThatHadABucketDoesNotStartWithoutOne(t *testing.T) {
 	}))
 	node.Kill()
 	s.must(s.Reconfigure(node, func(c *config.Config) { c.Bucket = nil }))
-	ctx, cancel := context.WithTimeout(t.Context(), local.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), local.Patience(time.Minute))
 	defer cancel()
 	start := exec.CommandContext(ctx, "twinstep", "coordinator", "--config", filepath.Join("config", "node-1.conf"), "--data", node.Disk())
 	start.Dir = s.dir

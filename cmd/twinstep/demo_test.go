@@ -97,7 +97,7 @@ func TestAKilledDemoTakesItsProcessesWithIt(t *testing.T) {
 	dir := t.TempDir()
 	signalDemo(t, dir, syscall.SIGKILL)
 	for began := time.Now(); len(processesIn(dir)) > 0; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > local.Patience {
+		if time.Since(began) > local.Patience(time.Minute) {
 			t.Fatalf("still running: %q", processesIn(dir))
 		}
 	}

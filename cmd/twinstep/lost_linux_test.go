@@ -332,7 +332,7 @@ func TestALostMachinesHeirStartsAgainIfTheSharedCheckpointsAreForged(t *testing.
 
 // neverGiveUp has a cluster wait for a worker that has gone. By default it rightly closes the run of one whose restart takes a few seconds.
 func neverGiveUp(c *config.Config) {
-	c.ProgressTimeoutMs, c.AnswerTimeoutMs = local.Patience.Milliseconds(), 3*local.Patience.Milliseconds()
+	c.ProgressTimeoutMs, c.AnswerTimeoutMs = local.LongestWait.Milliseconds(), 3*local.LongestWait.Milliseconds()
 }
 
 func TestALostWorkerThatHadNoticeGoesOnFromWhereItWas(t *testing.T) {

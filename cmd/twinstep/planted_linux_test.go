@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -89,7 +90,7 @@ func TestABugInTheJailsCodeEndsOneJobAndNoProcess(t *testing.T) {
 	}
 	_, err = lab.Submit(t.Context(), "night", jobs, nil)
 	s.must(err)
-	ctx, cancel := context.WithTimeout(t.Context(), local.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), local.Patience(2*time.Minute))
 	defer cancel()
 	if _, err = lab.Wait(ctx, "night"); err != nil {
 		t.Fatalf("%v: %s", err, s.twinstep("status", "night"))

@@ -12,13 +12,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 )
 
 func TestEveryThreadOfAWorkerHasALowPriority(t *testing.T) {
 	t.Parallel()
 	nobody := identity.Token{Nodes: []string{"127.0.0.1:1"}}
 	worker := exec.CommandContext(t.Context(), "twinstep", "worker", "--data", t.TempDir(), "--token", nobody.String())
-	worker.Env = append(os.Environ(), "TWINSTEP_TEST_DEFAULTS=1")
+	worker.Env = append(os.Environ(), local.StrictVariable+"=1")
 	stderr, _ := worker.StderrPipe()
 	if err := worker.Start(); err != nil {
 		t.Fatal(err)

@@ -20,7 +20,7 @@ import (
 // catch looks often, since it has to act in the middle of a transfer. It returns the index of the pattern that has matched.
 func (s *site) catch(patterns ...string) int {
 	s.t.Helper()
-	for began := time.Now(); time.Since(began) < local.Patience; time.Sleep(time.Millisecond) {
+	for began := time.Now(); time.Since(began) < local.Patience(2*time.Minute); time.Sleep(time.Millisecond) {
 		for i, pattern := range patterns {
 			if found, _ := filepath.Glob(pattern); found != nil {
 				return i

@@ -203,7 +203,7 @@ func TestAfterALostMajorityWorkersWaitForTheRevocationsInTheBucket(t *testing.T)
 	bucket.down.Store(false)
 	// Until would take the exit of a worker that is refused for a crash.
 	for began := time.Now(); s.north.Crash() == nil && connections(s.north) == revokedBefore; time.Sleep(25 * time.Millisecond) {
-		if time.Since(began) > local.Patience {
+		if time.Since(began) > local.Patience(2*time.Minute) {
 			t.Fatal("the revoked owner's worker is never refused:", s.north.Log(1<<10))
 		}
 	}

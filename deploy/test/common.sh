@@ -4,7 +4,6 @@
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/../.." && pwd)
 port=${PORT:-8600}
-patience=900 # seconds for anything that must happen, as in internal/testbed/local/patience.go
 work=$(mktemp -d)
 chmod 755 "$work"
 cd "$work" || exit
@@ -35,9 +34,9 @@ trap finish EXIT
 
 fail() { echo "FAILED: $*" >&2; exit 1; }
 
-# eventually COMMAND... repeats the command until it succeeds.
+# eventually COMMAND... repeats the command until it succeeds, for up to two minutes.
 eventually() {
-	local deadline=$((SECONDS + patience))
+	local deadline=$((SECONDS + 120))
 	until "$@"; do
 		((SECONDS < deadline)) || fail "waited in vain for: $*"
 		sleep 0.2
@@ -67,7 +66,7 @@ start_workers() {
 # check_outputs BATCH FILE requires that each job of the batch is accepted, that nobody
 # is blamed, and that each output is what a run on this machine gives.
 check_outputs() {
-	timeout $patience twinstep wait "$1"
+	timeout 180 twinstep wait "$1"
 	twinstep results "$1" --out "outputs-$1" >/dev/null
 	holds 'length == 0' twinstep verdicts || fail "there is a verdict"
 	jq --raw-output '[.name, .program, .steps, .input] | @tsv' "$2" | while IFS=$'\t' read -r name program steps input; do

@@ -6,5 +6,5 @@
 start_cluster
 start_workers
 sed -n 's/^    //p' "$repository/docs/api.md" >page.sh
-NODE=127.0.0.1:$port timeout $patience bash -euo pipefail page.sh >page.log 2>&1
+NODE=127.0.0.1:$port timeout 120 bash -euo pipefail page.sh >page.log 2>&1
 for text in 'm1: OK' '"code":"not_found"' 'SERVING'; do grep -q "$text" page.log || fail "the page's commands did not print $text"; done

@@ -27,7 +27,7 @@ is_uploading() { [ -n "$(find store -type f -size +100k -size -11M -newer began 
 begin() {
 	touch began
 	twinstep submit jobs.jsonl --batch "$1"
-	timeout $patience twinstep submit jobs.jsonl --batch "$1" --out "$1" >lab.log 2>&1 &
+	timeout 300 twinstep submit jobs.jsonl --batch "$1" --out "$1" >lab.log 2>&1 &
 	lab=$!
 	eventually is_uploading
 }

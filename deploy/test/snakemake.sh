@@ -15,7 +15,7 @@ kill -KILL -- -$killed
 wait $killed 2>/dev/null || true
 
 start_workers
-timeout $patience "${workflow[@]}" >again.log 2>&1
+timeout 120 "${workflow[@]}" >again.log 2>&1
 [ "$(wc -l <summary.tsv)" = 8 ] || fail "the summary lacks members"
 od --skip-bytes=32 --format=f4 --width=4 --address-radix=n --output-duplicates states/seed=1 |
 	awk -v given="$(awk '$1 == "seed=1" { print $2 }' summary.tsv)" '{ sum += $1; squares += $1 * $1 }
@@ -25,5 +25,5 @@ holds 'length == 1' twinstep status || fail "the second run made another batch"
 check_outputs "$(twinstep status --json | jq --raw-output .batch)" jobs.jsonl
 diff --recursive --exclude '.*' states outputs-*
 
-timeout $patience "${workflow[@]}" --config members=3 >other.log 2>&1
+timeout 120 "${workflow[@]}" --config members=3 >other.log 2>&1
 [ "$(wc -l <summary.tsv)" = 3 ] || fail "the summary is still that of the first ensemble"

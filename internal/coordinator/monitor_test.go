@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
@@ -74,7 +75,7 @@ func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
 
 func TestANodeThatWaitsForOthersIsLiveButNotReady(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(context.Background(), local.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	r := &rig{t: t, ctx: ctx, dir: t.TempDir()}
 	t.Cleanup(func() { cancel(); r.running.Wait() })
 	must(0, config.Init(r.dir, must(local.FreeAddresses(3))))

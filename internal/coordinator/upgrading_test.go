@@ -43,7 +43,7 @@ func TestANodeThatWaitsToUpgradeSaysForWhom(t *testing.T) {
 	must(coordinator.WhileUpgrading(t.Context(), cfg, apiTLS, slog.New(slog.DiscardHandler), func(ctx context.Context, awaiting func([]int)) error {
 		awaiting([]int{2, 3})
 		awaiting([]int{3})
-		ctx, cancel := context.WithTimeout(ctx, local.Patience)
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		node := c.Nodes(ctx)[0]
 		for ; node.Err != nil && ctx.Err() == nil; node = c.Nodes(ctx)[0] {

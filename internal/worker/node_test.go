@@ -27,7 +27,6 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -179,6 +178,9 @@ func (c *cluster) order(o *pb.Orders) {
 	})
 }
 
+// timeout only turns a hang into a failure.
+const timeout = time.Minute
+
 // await returns the first of a report's items that is about an attempt.
 func await[T interface{ GetAttempt() uint64 }](c *cluster, attempt uint64, items func(*pb.Report) []T) (item T) {
 	c.t.Helper()
@@ -194,7 +196,7 @@ func await[T interface{ GetAttempt() uint64 }](c *cluster, attempt uint64, items
 
 func (c *cluster) until(wanted func(*pb.Report) bool) {
 	c.t.Helper()
-	for expired := time.After(local.Patience); ; {
+	for expired := time.After(timeout); ; {
 		select {
 		case r := <-c.reports:
 			if wanted(r) {

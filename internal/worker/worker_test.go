@@ -25,7 +25,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/lossy"
 	"github.com/twinstep/twinstep/internal/worker"
@@ -274,7 +273,7 @@ func TestARefusalEndsTheWorkerWithAClearError(t *testing.T) {
 		c := newCluster(t, 2)
 		token := c.token
 		spoil(c, &token)
-		ctx, cancel := context.WithTimeout(t.Context(), local.Patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		if err := worker.Run(ctx, worker.Config{Token: token, Name: "w", Dir: t.TempDir()}); !errors.Is(err, worker.ErrRefused) {
 			t.Errorf("%s: the worker ended with %v", name, err)
 		}

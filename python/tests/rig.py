@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-_PATIENCE_S = 900  # for anything that must happen, as in internal/testbed/local/patience.go
+_TIMEOUT_S = 120
 
 
 def _free_addresses(count, add_cleanup):
@@ -29,7 +29,7 @@ def _free_addresses(count, add_cleanup):
 
 
 def until(what, done):
-    deadline = time.monotonic() + _PATIENCE_S
+    deadline = time.monotonic() + _TIMEOUT_S
     while not (value := done()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited in vain until {what}")

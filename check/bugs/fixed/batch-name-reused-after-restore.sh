@@ -8,7 +8,7 @@ ocean 1 >anna.jsonl; ocean 2 >ben.jsonl
 for n in anna ben; do ts token create --role submitter --lab ocean --name $n >$n.token; done
 [ -n "${CONTROL:-}" ] || ts backup night.tar || unsure "no backup"
 XDG_STATE_HOME=$PWD/anna-state TWINSTEP_TOKEN=$(cat anna.token) twinstep submit anna.jsonl --batch mon --out anna >anna.log 2>&1 & anna=$!
-within $patience grep -q Submitted anna.log || unsure "not submitted"
+within ${patience:-60} grep -q Submitted anna.log || unsure "not submitted"
 [ -z "${CONTROL:-}" ] || ts backup night.tar || unsure "no backup"
 sleep 1; kill -STOP $anna
 restore night.tar; hire ada; hire bob

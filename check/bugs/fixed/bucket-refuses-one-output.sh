@@ -4,7 +4,7 @@
 set -u
 . check/bugs/preamble/nodes.sh
 export HOME=$scratch
-ts() { timeout "${limit:-$patience}" twinstep "$@"; }
+ts() { timeout "${limit:-${patience:-60}}" twinstep "$@"; }
 workers() {
 	for owner in ada bob; do
 		ts owner add $owner --slots 2 >$owner.token 2>/dev/null
@@ -18,7 +18,7 @@ add_model() {
 # night BATCH JOBS FIRST_SEED runs jobs whose outputs have 3 MiB each.
 night() {
 	for seed in $(seq "$3" $(($3 + $2 - 1))); do echo "{\"name\":\"m$seed\",\"program\":\"model\",\"args\":[\"$seed\"]}"; done >"$1.jsonl"
-	ts submit "$1.jsonl" --batch "$1" --wait >"$1.log" 2>&1
+	limit=${limit:-${patience:-90}} ts submit "$1.jsonl" --batch "$1" --wait >"$1.log" 2>&1
 }
 blobs() { find "n$1/blobs" -path '*/drafts' -prune -o -type f -print 2>/dev/null | wc -l; }
 # Three hours pass, as far as the age of the nodes' blobs goes.
@@ -28,7 +28,7 @@ bucket() {
 	mkdir -p bucket
 	python3 s3.py bucket 9000 &
 	export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=testtest AWS_REGION=us-east-1
-	within $patience bash -c ': </dev/tcp/127.0.0.1/9000' 2>/dev/null || unsure "the store did not start"
+	within ${patience:-10} bash -c ': </dev/tcp/127.0.0.1/9000' 2>/dev/null || unsure "the store did not start"
 }
 objects() { find bucket -type f | wc -l; }
 cat >s3.py <<'END'
@@ -113,5 +113,5 @@ start_all; add_model; workers; night mon 2 1 || unsure "the batch failed"
 object=$(find bucket -size +2M | head -1)
 if [ -n "${CONTROL:-}" ]; then printf xxxx | dd of=$object bs=1 seek=1000 conv=notrunc 2>/dev/null; else basename $object >unreadable; fi
 rm -f n1/blobs/??/* # as the sweep does after two hours
-within 280 eval 'limit=40 ts results mon --out out >results.log 2>&1' && fine "the output has been computed again"
+within ${unhealed:-90} eval 'limit=40 ts results mon --out out >results.log 2>&1' && fine "the output has been computed again"
 bug "the output cannot be had, and is not computed again"

@@ -11,7 +11,7 @@ sed "s|coordinator.example.org:7400|127.0.0.1:24000|; s|/var/lib/nginx|$PWD/mnt|
 echo "daemon off; user root; pid $PWD/nginx.pid; error_log $PWD/error.log; events {}
 http { $(for t in client_body proxy fastcgi uwsgi scgi; do echo "${t}_temp_path $PWD/tmp;"; done) include $PWD/cache.conf; }" >nginx.conf
 nginx -e "$PWD/error.log" -c "$PWD/nginx.conf" 2>>error.log &
-within $patience curl -sf http://127.0.0.1:7480/livez || unsure "no cache: $(tail -2 error.log)"
+within ${patience:-10} curl -sf http://127.0.0.1:7480/livez || unsure "no cache: $(tail -2 error.log)"
 cc -O2 -o bulk "$here/../open/outside/bulk.c" && mkdir trial && (cd trial && ts program add bulk --disk-mib 64 -- ../bulk 1 1 </dev/null >/dev/null 2>&1) || unsure "program add"
 flags="--cache http://127.0.0.1:7480"; worker a; worker b; online a b || unsure "no workers"
 head -c 12000000 /dev/urandom >forcing

@@ -15,10 +15,10 @@ night() {
 	for i in $(seq $3); do echo "{\"name\":\"j$i\",\"program\":\"m\",\"steps\":2000000,\"input\":\"$2$i\"}"; done | TWINSTEP_TOKEN=$1 twinstep submit - --batch $2 || exit 2
 }
 # The referee would replay a run that is late, and the lie would not be accepted.
-within $patience twinstep workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
+within ${patience:-60} twinstep workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
 night $ice a 1; TWINSTEP_TOKEN=$ice twinstep wait a || unsure "the lie was not accepted"
 twinstep workers reinstate referee/node-1 || exit 2
-TWINSTEP_TOKEN=$ice twinstep audit a; TWINSTEP_TOKEN=$ice timeout $patience twinstep wait a
+TWINSTEP_TOKEN=$ice twinstep audit a; TWINSTEP_TOKEN=$ice timeout ${patience:-20} twinstep wait a
 TWINSTEP_TOKEN=$ice twinstep alarms a && { echo "the audit raised no alarm"; exit 2; }
 night $ocean b 6; TWINSTEP_TOKEN=$ocean timeout 20 twinstep wait b 2>&1 | tail -2
 wrong=$(TWINSTEP_TOKEN=$ocean twinstep results b --json | grep '"accepted"' | grep bonnie | grep -c clyde)

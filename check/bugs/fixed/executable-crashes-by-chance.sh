@@ -25,7 +25,7 @@ twinstep init keys --nodes 127.0.0.1:7400 >/dev/null 2>&1 || exit 2
 twinstep coordinator --config keys/node-1.conf --data node >node.log 2>&1 &
 export TWINSTEP_TOKEN=$(cat keys/admin.token)
 for owner in ada bob cy di; do
-	timeout $patience twinstep owner add $owner --slots 1 >$owner.token 2>/dev/null || exit 2
+	timeout ${patience:-60} twinstep owner add $owner --slots 1 >$owner.token 2>/dev/null || exit 2
 	twinstep worker --token-file $owner.token --name $owner --slots 1 --nice 0 --data $owner >$owner.log 2>&1 &
 done
 lab=$(twinstep token create --role submitter --lab ice --name ivan 2>/dev/null) || exit 2

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 . check/bugs/preamble/common.sh
 enter_lab; exec </dev/null
-ts() { timeout -s KILL $patience twinstep "$@" >>$scratch/log 2>&1; }
+ts() { timeout -s KILL ${patience:-120} twinstep "$@" >>$scratch/log 2>&1; }
 cat >m.c <<'P'
 #include <stdio.h>
 #include <sys/stat.h>

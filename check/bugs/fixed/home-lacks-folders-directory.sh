@@ -8,7 +8,7 @@ import getpass, os, sys
 print(os.path.isdir(os.path.expanduser("~/data")) if sys.argv[1] == "2" else 0)
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
-run() { timeout -s KILL $patience twinstep exec ${CONTROL:+--env HOME} --include data --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
+run() { timeout -s KILL ${patience:-120} twinstep exec ${CONTROL:+--env HOME} --include data --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 mkdir data
 run || unsure "exec failed"
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")

@@ -10,7 +10,7 @@ END
 chmod +x model
 echo 1 >given
 [ -n "${CONTROL:-}" ] && name=other || name=m.cfg
-timeout -s KILL $patience twinstep exec --file "$name=given" --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1 ||
+timeout -s KILL ${patience:-120} twinstep exec --file "$name=given" --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1 ||
 	unsure "exec failed"
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")
 [ "$home" = "$jail" ] || { echo "BUG: member 2 has $jail, and $home at home"; exit 1; }

@@ -11,7 +11,7 @@ if sys.argv[1] == "2":
     print(os.path.exists(os.path.expanduser("~/data/own")))
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
-run() { timeout -s KILL $patience twinstep exec ${CONTROL:+--env HOME} --include data --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
+run() { timeout -s KILL ${patience:-120} twinstep exec ${CONTROL:+--env HOME} --include data --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 mkdir data
 run || { grep -q 'wrote to .*/home/data' "$scratch/log" || unsure "exec failed for another reason"; fine "member 2 failed by name"; }
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")

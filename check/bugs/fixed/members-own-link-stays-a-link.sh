@@ -19,7 +19,7 @@ int main(int argc, char **argv) {
 	puts(S_ISLNK(s.st_mode) ? "link" : "file");
 }
 END
-run() { env -i HOME="$scratch/home" PATH="$PATH" timeout -s KILL $patience twinstep exec --jail-only --out "$scratch/runs" "$@" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
+run() { env -i HOME="$scratch/home" PATH="$PATH" timeout -s KILL ${patience:-120} twinstep exec --jail-only --out "$scratch/runs" "$@" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 run || { grep -q 'No file is sent on a guess' "$scratch/log" && [ ! -e "$scratch/runs" ] && run --include 'wind_{1..2}'; } || exit 2
 grep -qx link "$scratch/runs/2/stdout" || { echo "BUG: member 2 found a plain file"; exit 1; }
 echo "ok: member 2 found a link"

@@ -17,6 +17,6 @@ int main(int argc, char **argv) {
 END
 ts exec --jail-only --out "$scratch/runs" -- ./model '{1..2}'; [ -d "$scratch/runs/1" ] || unsure "exec failed"
 [ -d "$scratch/runs/2" ] || { echo "ok: member 2 failed"; exit 0; }
-got=$(cat "$scratch/runs/2/stdout") want=$(timeout $patience ./model 2) || unsure "it does not run at home"
+got=$(cat "$scratch/runs/2/stdout") want=$(timeout ${patience:-60} ./model 2) || unsure "it does not run at home"
 [ "$got" = "$want" ] || { echo "BUG: exec exited 0 with '$got', and at home it gives '$want'"; exit 1; }
 echo "ok: as at home"

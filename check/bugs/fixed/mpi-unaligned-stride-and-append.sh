@@ -34,7 +34,7 @@ ts exec --jail-only --out "$scratch/runs" -- ./model '{1..3}'; [ -d "$scratch/ru
 wrong=
 for m in 2 3; do
 	[ -d "$scratch/runs/$m" ] || continue # it failed by name
-	got=$(cat "$scratch/runs/$m/stdout") want=$(timeout $patience ./model $m) || exit 2
+	got=$(cat "$scratch/runs/$m/stdout") want=$(timeout ${patience:-60} ./model $m) || exit 2
 	[ "$got" = "$want" ] || wrong="$wrong member $m gave '$got' for '$want';"
 done
 [ -z "$wrong" ] || { echo "BUG:$wrong"; exit 1; }

@@ -4,7 +4,7 @@
 set -u
 . check/bugs/preamble/nodes.sh
 init 1; mkdir n1-notes; cp -a keys image
-boot() { start 1; within $patience serving 1 || unsure "no cluster"; }
+boot() { start 1; within ${patience:-90} serving 1 || unsure "no cluster"; }
 revoke() { ts token revoke "$(ts token | awk "/$1/"' { print $1 }')" || unsure "cannot revoke"; }
 works() { TWINSTEP_TOKEN=$(cat thief.token) XDG_STATE_HOME=$(mktemp -d -p "$scratch") ts token >/dev/null 2>&1; }
 boot; ts token create --name thief --role operator >thief.token && ts token create --name anna --role submitter >/dev/null || unsure "no token"

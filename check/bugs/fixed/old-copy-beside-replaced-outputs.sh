@@ -13,9 +13,9 @@ batch_of() { python3 -c 'import json, sys; print(json.load(open(sys.argv[1]))["b
 # wrong N counts the members of night N that differ from a native run of the chain.
 wrong() { local m k bad=0; for m in 1 2; do (mkdir -p "$scratch/native" && cd "$scratch/native" && ../lab/model $m && for k in $(seq 2 "$1"); do mv soil.bin r && ../lab/model $m r; done)
 	cmp -s "$scratch/native/soil.bin" "night$1/$m/soil.bin" || bad=$((bad + 1)); done; echo $bad; }
-within $patience ts workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
+within ${patience:-60} ts workers drain referee/node-1 >/dev/null 2>&1 || unsure "no pool"
 night 1 & first=$!
-submitted() { ts status --json | grep -q exec-; }; within $patience submitted && ts backup ../night.tar || unsure "no backup"
+submitted() { ts status --json | grep -q exec-; }; within ${patience:-120} submitted && ts backup ../night.tar || unsure "no backup"
 for o in bonnie clyde; do hire $o --misbehave lie:seed=7,step=2000; done
 wait $first && [ "$(wrong 1)" != 0 ] || unsure "the colluders got no wrong output accepted"
 crash bonnie clyde

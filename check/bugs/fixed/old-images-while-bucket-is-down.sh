@@ -65,7 +65,7 @@ server.handle_error = lambda *_: None
 server.serve_forever()
 END
 export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=testtest AWS_REGION=us-east-1
-bucket() { mkdir -p bucket; python3 s3.py bucket 9000 & pid[s3]=$!; within $patience bash -c ': </dev/tcp/127.0.0.1/9000' 2>/dev/null || unsure "no store"; }
+bucket() { mkdir -p bucket; python3 s3.py bucket 9000 & pid[s3]=$!; within ${patience:-10} bash -c ': </dev/tcp/127.0.0.1/9000' 2>/dev/null || unsure "no store"; }
 newcomer() { rm -rf "$XDG_STATE_HOME"; }
 # Old images of whole machines start while the bucket is down, and are asked for more writes than they lack. They are down when it comes back. CONTROL=1: they are up. NODES=3 has three.
 bucket; init "${NODES:-1}" --bucket http://127.0.0.1:9000/lab; all=$(seq "$nodes"); start_all; write mon || unsure "no write"
@@ -75,7 +75,7 @@ start_all; write tue || unsure "no write"; sleep 8; stop $all; crash s3
 ask_images() {
 	local asking=()
 	newcomer; rm n?.log; for n in $all; do start "$n"; done
-	within $patience grep -qs 'ready to serve' n1.log || unsure "the images did not start"
+	within ${patience:-60} grep -qs 'ready to serve' n1.log || unsure "the images did not start"
 	for i in $(seq "${WRITES:-20}"); do limit=30 write "wed$i" & asking+=($!); done
 	for p in "${asking[@]}"; do wait "$p" && bug "the images confirm a write while the bucket is down"; done
 }
@@ -92,7 +92,7 @@ has_all_writes() {
 	done
 	return $missing
 }
-within $patience has_all_writes || unsure "the old log has not grown"
+within ${patience:-120} has_all_writes || unsure "the old log has not grown"
 newcomer
 if [ -n "${CONTROL:-}" ]; then bucket; else stop $all; bucket; for n in $all; do start "$n"; done; fi
 caught() { grep -q 'old cop' n?.log || ts cluster status 2>&1 | grep -q 'disks are old'; }

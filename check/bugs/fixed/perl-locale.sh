@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # In a German locale, member 2 of a Perl model sorts three words.
 . check/bugs/preamble/lab.sh
-ts() { env -i LANG=de_DE.UTF-8 PATH="$PATH" HOME="$HOME" XDG_STATE_HOME="$XDG_STATE_HOME" TWINSTEP_TOKEN="$TWINSTEP_TOKEN" timeout -s KILL $patience twinstep "$@" </dev/null >"$scratch/log" 2>&1; }
+ts() { env -i LANG=de_DE.UTF-8 PATH="$PATH" HOME="$HOME" XDG_STATE_HOME="$XDG_STATE_HOME" TWINSTEP_TOKEN="$TWINSTEP_TOKEN" timeout -s KILL ${patience:-240} twinstep "$@" </dev/null >"$scratch/log" 2>&1; }
 cp -r /usr/lib/locale "$scratch/locale" && localedef -i de_DE -f UTF-8 "$scratch/locale/de_DE.utf8" && mount --bind "$scratch/locale" /usr/lib/locale || exit 2
 cat >model <<'END'
 #!/usr/bin/perl

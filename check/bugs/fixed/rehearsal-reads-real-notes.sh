@@ -8,6 +8,6 @@ start_all; write mon && ts backup night.tar >/dev/null && ts restore night.tar -
 ocean try.jsonl 2 1
 unshare --net bash -c 'ip link set lo up
 	XDG_STATE_HOME=$XDG_STATE_HOME${CONTROL:-} twinstep coordinator --config t1-config/node-1.conf --data t1 2>t1.log &
-	timeout '$patience' twinstep submit try.jsonl --batch try --token-file t1-config/admin.token; ended=$?; kill $!; wait; exit $ended' >/dev/null 2>&1 || unsure "no rehearsal"
+	timeout '${patience:-90}' twinstep submit try.jsonl --batch try --token-file t1-config/admin.token; ended=$?; kill $!; wait; exit $ended' >/dev/null 2>&1 || unsure "no rehearsal"
 limit=20 write tue && fine "the real cluster serves"
 within 60 grep -q "before a restore" n1.log && bug "the rehearsal has stopped the real cluster"; unsure "no write"

@@ -14,8 +14,8 @@ boot $trial t1 5
 ( export TWINSTEP_TOKEN=$(cat $trial/admin.token) XDG_STATE_HOME=$scratch/rehearser; batch trial 10; ts token revoke "$(ts token | awk '/anna/ { print $1 }')" ) || exit 2
 stop 5
 grep -h noting n1.log t1.log
-boot keys n1 1; within $patience decided || unsure "the node neither serves nor refuses"
+boot keys n1 1; within ${patience:-90} decided || unsure "the node neither serves nor refuses"
 serving 1; status=$?; ts cluster status; stop 1
-boot keys n1 1 --lost=1; within $patience serving 1; sleep 2; echo "after --lost 1: $(ts token | grep anna)"; stop 1; umount -l mem 2>/dev/null
+boot keys n1 1 --lost=1; within ${patience:-90} serving 1; sleep 2; echo "after --lost 1: $(ts token | grep anna)"; stop 1; umount -l mem 2>/dev/null
 [ $status = 0 ] && fine "the real node serves after the rehearsal"
 bug "the real node refuses its right disk after a rehearsal"

@@ -8,7 +8,7 @@ import getpass, os, sys
 print(os.environ.get("DNIWZQ"[::-1]) if sys.argv[1] == "2" else 0)
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
-run() { timeout -s KILL $patience twinstep exec --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
+run() { timeout -s KILL ${patience:-120} twinstep exec --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 run || exit 2
 export QZWIND=50
 run || { grep -q 'would not travel: QZWIND' "$scratch/log" || unsure "exec failed for another reason"; fine "it was refused by name"; }

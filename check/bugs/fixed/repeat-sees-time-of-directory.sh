@@ -14,7 +14,7 @@ int main(void) { struct stat a, b; stat("obs", &a), stat("table", &b), puts(a.st
 P
 cc -w -o m m.c || exit 2
 mkdir obs; touch obs/a; touch -d '2 hours ago' obs; touch -d '1 hour ago' table
-go() { timeout -s KILL $patience twinstep exec --out "$1" -- ./m </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }; }
+go() { timeout -s KILL ${patience:-120} twinstep exec --out "$1" -- ./m </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }; }
 go "$scratch/out"; touch obs; go "$scratch/out${CONTROL:-}"
 said=$(cat "$scratch/out${CONTROL:-}/job/stdout"); [ "$said" = "$(./m)" ] && exit 0
 echo "BUG: the repeat exits 0 with \"$said\", where the model says \"$(./m)\""; exit 1

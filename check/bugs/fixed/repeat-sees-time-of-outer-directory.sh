@@ -14,7 +14,7 @@ int main(int n, char **arg) { struct stat s = {0}; getc(fopen("../obs/a", "r"));
 P
 cc -w -o m m.c || exit 2
 mkdir ../obs; touch ../obs/a; touch -d '2 hours ago' ../obs
-go() { timeout -s KILL $patience twinstep exec --out "$scratch/out" -- ./m '{1..2}' ${CONTROL:+both} </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }; }
+go() { timeout -s KILL ${patience:-120} twinstep exec --out "$scratch/out" -- ./m '{1..2}' ${CONTROL:+both} </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }; }
 go; touch -d '1 hour ago' ../obs; go
 said=$(cat "$scratch/out/2/stdout"); [ "$said" = "$(./m 2)" ] && exit 0
 echo "BUG: the repeat exits 0 with \"$said\", where the model says \"$(./m 2)\""; exit 1

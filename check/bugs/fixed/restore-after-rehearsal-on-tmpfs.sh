@@ -13,7 +13,7 @@ stop 1 # or its next note may hide the rehearsal's
 boot $trial t1 5
 ( export TWINSTEP_TOKEN=$(cat $trial/admin.token) XDG_STATE_HOME=$scratch/rehearser; batch trial 10; ts token revoke "$(ts token | awk '/anna/ { print $1 }')" ) || exit 2
 stop 5
-boot keys n1 1; within $patience decided; serving 1 && echo serves || echo refuses; stop 1; ls keys | grep node-1
-umount mem 2>/dev/null; boot keys n1 1; within $patience serving 1 || unsure "refuses after the tmpfs was emptied"; sleep 1; stop 1
-export XDG_STATE_HOME=$scratch/u2; rm -r n1; ts restore night.tar --replace --data n1 >/dev/null; boot keys n1 1; within $patience serving 1; sleep 1; ts token | grep anna
+boot keys n1 1; within ${patience:-90} decided; serving 1 && echo serves || echo refuses; stop 1; ls keys | grep node-1
+umount mem 2>/dev/null; boot keys n1 1; within ${patience:-90} serving 1 || unsure "refuses after the tmpfs was emptied"; sleep 1; stop 1
+export XDG_STATE_HOME=$scratch/u2; rm -r n1; ts restore night.tar --replace --data n1 >/dev/null; boot keys n1 1; within ${patience:-90} serving 1; sleep 1; ts token | grep anna
 TWINSTEP_TOKEN=$(cat anna.token) XDG_STATE_HOME=$scratch/u3 ts status >/dev/null && fine "anna's token works"; bug "a real restore revoked the token that only the rehearsal revoked"

@@ -7,7 +7,7 @@ here=$(dirname "$(realpath "$0")"); . "$here/../open/cluster.bash"; . "$here/../
 start() { mkdir -p m$1/home; [ -f m$1/node.conf ] || cp keys/node-$1.conf m$1/node.conf; : >n$1.log; HOME=$scratch/m$1/home "$TWINSTEP" coordinator --config m$1/node.conf --data m$1/d "${@:2}" >>n$1.log 2>&1 & pid[$1]=$!; }
 stop() { local n; for n; do kill ${pid[$n]}; done; for n; do wait ${pid[$n]}; done; } 2>/dev/null
 works() { TWINSTEP_TOKEN=$1 limit=8 ts status >said 2>&1; }
-ready() { local n; for n; do within $patience grep -q 'ready to serve' n$n.log || unsure "node $n: $(tail -3 n$n.log)"; done; }
+ready() { local n; for n; do within ${patience:-40} grep -q 'ready to serve' n$n.log || unsure "node $n: $(tail -3 n$n.log)"; done; }
 up() { local n; for n in 1 2 3; do start $n "$@"; done; ready 1 2 3; sleep 2; }
 trio; first=$TWINSTEP_TOKEN
 operator() { local f; for f in m?/d/operator.token; do [ -s $f ] && works $(cat $f) && export TWINSTEP_TOKEN=$(cat $f) && return; done; works $TWINSTEP_TOKEN || { export TWINSTEP_TOKEN=$first; works $first; } || unsure "no token: $(cat said)"; }

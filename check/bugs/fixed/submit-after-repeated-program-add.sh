@@ -7,8 +7,8 @@ TWINSTEP_TOKEN=$(cat "$scratch/keys/admin.token"); export TWINSTEP_TOKEN
 # A night's script is run again, with nothing changed. CONTROL=1: the second time it leaves out `program add`.
 echo 'int main(void) { return 0; }' >m.c; cc -o m m.c || exit 2
 echo '{"name": "a", "program": "m", "args": ["1"]}' >"$scratch/jobs"
-add() { timeout -s KILL $patience twinstep program add m -- ./m </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }; }
-submit() { timeout -s KILL $patience twinstep submit "$scratch/jobs" --batch mon >"$scratch/log" 2>&1; }
+add() { timeout -s KILL ${patience:-120} twinstep program add m -- ./m </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }; }
+submit() { timeout -s KILL ${patience:-120} twinstep submit "$scratch/jobs" --batch mon >"$scratch/log" 2>&1; }
 add; submit || { cat "$scratch/log"; exit 2; }
 [ -n "${CONTROL:-}" ] || add
 if submit; then echo "ok: it found its batch"; exit 0; fi

@@ -16,7 +16,7 @@ cc -w -o m m.c || exit 2
 put() { mkdir -p $(dirname $1); echo $2 >$1; touch -d "$3 hours ago" $1; }
 # Only member 2 compares the lab's table with its namelist. CONTROL=1: member 1 does too.
 put c/1 co2=1 5; put c/2 co2=2 5; put nml co2=1 4; put table co2=1 1; members='{1..2}'; [ -z "${CONTROL:-}" ] || { members='{2..3}'; cp -p c/2 c/3; }
-if ! timeout -s KILL $patience twinstep exec --out $scratch/runs --file "nml=c/$members" -- ./m table nml "$members" </dev/null >$scratch/log 2>&1; then
+if ! timeout -s KILL ${patience:-120} twinstep exec --out $scratch/runs --file "nml=c/$members" -- ./m table nml "$members" </dev/null >$scratch/log 2>&1; then
 	grep -q 'takes the place' $scratch/log || exit 2
 	echo "ok: it was refused"; exit 0
 fi

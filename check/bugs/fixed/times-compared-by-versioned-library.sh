@@ -18,7 +18,7 @@ lib=libl.so.1; [ -z "${CONTROL:-}" ] || lib=libl.so
 cc -shared -fPIC -Wl,-soname,$lib -o $lib l.c && cc -w -o m m.c $lib -Wl,-rpath,$PWD || exit 2
 put() { mkdir -p $(dirname $1); echo $2 >$1; touch -d "$3 hours ago" $1; }
 put c/1 co2=1 5; put c/2 co2=2 5; put nml co2=1 4; put table co2=1 1
-if ! timeout -s KILL $patience twinstep exec --out $scratch/runs --file 'nml=c/{1..2}' -- ./m '{1..2}' </dev/null >$scratch/log 2>&1; then
+if ! timeout -s KILL ${patience:-120} twinstep exec --out $scratch/runs --file 'nml=c/{1..2}' -- ./m '{1..2}' </dev/null >$scratch/log 2>&1; then
 	grep -q 'takes the place' $scratch/log || exit 2
 	echo "ok: it was refused"; exit 0
 fi

@@ -17,7 +17,7 @@ END
 mkdir shared "$scratch/out" "$scratch/bin"; echo grid >shared/grid; echo pinatubo >shared/volcano; cp "$(command -v twinstep)" "$scratch/bin"
 chmod 755 "$scratch" model; chmod 644 shared/*; chown 54321 . "$scratch/out" "$scratch/home"; chmod "$([ -z "${CONTROL:-}" ] && echo 711 || echo 755)" shared
 as() { setpriv --reuid 54321 --regid 54321 --clear-groups env -i PATH="$scratch/bin:/usr/bin:/bin" HOME="$HOME" TWINSTEP_TOKEN="$TWINSTEP_TOKEN" "$@" </dev/null; }
-if ! as timeout -s KILL $patience twinstep exec --out "$scratch/out/runs" -- ./model '{1..2}' >"$scratch/log" 2>&1; then
+if ! as timeout -s KILL ${patience:-240} twinstep exec --out "$scratch/out/runs" -- ./model '{1..2}' >"$scratch/log" 2>&1; then
 	grep -q 'shared' "$scratch/log" && grep -q 'asked for\|cannot list' "$scratch/log" && { echo "ok: it failed by name"; exit 0; }; unsure "exec failed"
 fi
 got=$(xargs <"$scratch/out/runs/2/stdout") want=$(as ./model 2 | xargs)

@@ -8,7 +8,7 @@ import getpass, os, sys
 print(getpass.getuser() if sys.argv[1] == "2" else 0)
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
-run() { timeout -s KILL $patience twinstep exec --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
+run() { timeout -s KILL ${patience:-120} twinstep exec --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1; }
 export USER=ada LOGNAME=ada
 run || unsure "exec failed"
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")

@@ -10,7 +10,7 @@ threads = os.environ.get("SDAERHT_MUN_PMO"[::-1], 0)
 print("threads", threads if sys.argv[1] == "2" else 0)
 END
 chmod +x model && ./model 1 >/dev/null || exit 2
-timeout -s KILL $patience twinstep exec ${CONTROL:+--env OMP_NUM_THREADS} --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1 ||
+timeout -s KILL ${patience:-120} twinstep exec ${CONTROL:+--env OMP_NUM_THREADS} --out "$scratch/runs" -- ./model '{1..2}' </dev/null >"$scratch/log" 2>&1 ||
 	unsure "exec failed"
 home=$(./model 2) jail=$(cat "$scratch/runs/2/stdout")
 [ "$home" = "$jail" ] || { echo "BUG: member 2 has $jail, and $home at home"; exit 1; }

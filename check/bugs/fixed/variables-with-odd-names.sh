@@ -14,7 +14,7 @@ printf 'import os, sys\nrecord = os.environ.get("%s", "default")\nprint(record i
 wrong=
 try() {
 	name=$1; shift
-	env -i PATH="$PATH" HOME="$HOME" TWINSTEP_TOKEN="$TWINSTEP_TOKEN" "$name=560" timeout -s KILL $patience twinstep exec --out "$scratch/runs-$name" -- "$@" '{1..2}' </dev/null >"$scratch/log" 2>&1
+	env -i PATH="$PATH" HOME="$HOME" TWINSTEP_TOKEN="$TWINSTEP_TOKEN" "$name=560" timeout -s KILL ${patience:-240} twinstep exec --out "$scratch/runs-$name" -- "$@" '{1..2}' </dev/null >"$scratch/log" 2>&1
 	case $? in
 	0) [ "$(cat "$scratch/runs-$name/2/stdout")" = 560 ] || wrong="$wrong $name (named in $(grep -c "Warning.*$name" "$scratch/log") warnings);" ;;
 	*) grep -q "$name" "$scratch/log" || unsure "exec failed for another reason" ;;

@@ -22,7 +22,7 @@ publish() { rm -f ./*.txt; echo 3 >forcing.txt; echo 0.1 >feedback.txt; }
 pin=$(twinstep checkpoint --json | sed 's/.*"ca":"\([0-9a-f]*\)".*/\1/'); bad=0
 try() { # NAME TRICK...
 	publish; "${@:2}"
-	timeout -s KILL $patience twinstep exec --out "$scratch/$1" -- ./m </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }
+	timeout -s KILL ${patience:-120} twinstep exec --out "$scratch/$1" -- ./m </dev/null >"$scratch/log" 2>&1 || { cat "$scratch/log"; exit 2; }
 	publish; [ "$(./m)" = 3.1 ] && [ "$(cat "$scratch/$1/job/stdout")" != 3.1 ] || exit 2
 	twinstep receipt "$(grep -om1 'exec-m-[a-z0-9]*' "$scratch/log" | head -1)" >"$scratch/receipt" 2>/dev/null || exit 2
 	if twinstep verify "$scratch/receipt" --ca "$pin" --program ./m --file forcing.txt --file feedback.txt --output "$scratch/$1" --allow /usr/lib,/lib,/etc >/dev/null 2>&1; then

@@ -13,7 +13,7 @@ int main(int argc, char **argv) {
 	*(volatile char *)page = 1;
 }
 END
-timeout -s KILL $patience twinstep exec --out "$scratch/runs" -- ./model "${CONTROL:+heap}static" '{1..2}' </dev/null >"$scratch/log" 2>&1
+timeout -s KILL ${patience:-120} twinstep exec --out "$scratch/runs" -- ./model "${CONTROL:+heap}static" '{1..2}' </dev/null >"$scratch/log" 2>&1
 case $? in
 0) echo "BUG: member 2 is accepted"; exit 1 ;;
 3) echo "ok: member 2 has failed" ;;

@@ -27,9 +27,11 @@ bug() { echo "BUG: $*"; exit 1; }
 fine() { echo "OK: $*"; exit 0; }
 unsure() { [ ! -f "$scratch/log" ] || cat "$scratch/log"; echo "COULD NOT TELL: $*"; exit 2; }
 
-patience=900 # seconds for anything that must happen, as in internal/testbed/local/patience.go
+# Unless TWINSTEP_TEST_STRICT is set, a wait for what must happen is as long as in internal/testbed/local/patience.go.
+# One that shows a bug by running out ends before any timer of the node's could heal that.
+[ -n "${TWINSTEP_TEST_STRICT:-}" ] || patience=900 unhealed=280
 
-# within SECONDS COMMAND... repeats the command until it succeeds. The seconds are $patience, unless they are part of what is tested.
+# within SECONDS COMMAND... repeats the command until it succeeds.
 within() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.3; done; }
 
 # enter_lab goes to an empty folder, as a user with an empty home.

@@ -15,5 +15,5 @@ done
 # ts runs twinstep with few variables, and leaves what it says in $scratch/log.
 ts() {
 	env -i PATH="$PATH" HOME="$HOME" XDG_STATE_HOME="$XDG_STATE_HOME" TWINSTEP_TOKEN="$TWINSTEP_TOKEN" \
-		timeout -s KILL $patience twinstep "$@" </dev/null >"$scratch/log" 2>&1
+		timeout -s KILL ${patience:-240} twinstep "$@" </dev/null >"$scratch/log" 2>&1
 }

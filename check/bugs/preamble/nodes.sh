@@ -5,7 +5,7 @@
 export GOMAXPROCS=2
 declare -A pid
 
-ts() { timeout "${limit:-$patience}" twinstep "$@"; }
+ts() { timeout "${limit:-${patience:-150}}" twinstep "$@"; }
 
 address() { echo "127.0.0.1:74${1}0"; }
 addresses() { local n; for n; do address "$n"; done | paste -sd,; }
@@ -26,7 +26,7 @@ start() {
 	twinstep coordinator --config "$scratch/keys/node-$n.conf" --data "$scratch/n$n" "$@" >>"$scratch/n$n.log" 2>&1 &
 	pid[$n]=$!
 }
-start_all() { local n; for n in $(seq "$nodes"); do start "$n"; done; within $patience serving $(seq "$nodes") || unsure "the cluster did not form"; }
+start_all() { local n; for n in $(seq "$nodes"); do start "$n"; done; within ${patience:-120} serving $(seq "$nodes") || unsure "the cluster did not form"; }
 stop() { local n; for n; do kill "${pid[$n]}"; done; for n; do wait "${pid[$n]}"; done; } 2>/dev/null
 crash() { local n; for n; do kill -9 "${pid[$n]}"; wait "${pid[$n]}"; done; } 2>/dev/null
 alive() { kill -0 "${pid[$1]}" 2>/dev/null; }
@@ -64,14 +64,14 @@ ocean() {
 
 # write BATCH tries to submit two jobs. With `batch BATCH FIRST_SEED`, the script cannot go on unless that works.
 write() { ocean "$1.jsonl" 2 $RANDOM; ts submit "$1.jsonl" --batch "$1" >/dev/null 2>&1; }
-batch() { within $patience serving 1 || unsure "no cluster"; ocean "$1.jsonl" 2 "$2"; ts submit "$1.jsonl" --batch "$1" >/dev/null 2>&1 || unsure "cannot submit $1"; }
+batch() { within ${patience:-90} serving 1 || unsure "no cluster"; ocean "$1.jsonl" 2 "$2"; ts submit "$1.jsonl" --batch "$1" >/dev/null 2>&1 || unsure "cannot submit $1"; }
 
 # build_ahead makes `./ahead SECONDS COMMAND...`, which puts that command's wall clock ahead, and no other's.
 build_ahead() { gcc -O -o ahead "$here/ahead.c" || unsure "no gcc"; }
 
 # new_tokens DIR is for after a restore that has ended every token. Anna's new one is in anna-new.token.
 new_tokens() {
-	within $patience grep -qs 'every token has ended' "$1.log" || unsure "the tokens have not ended"
+	within ${patience:-90} grep -qs 'every token has ended' "$1.log" || unsure "the tokens have not ended"
 	TWINSTEP_TOKEN=$(cat "$1/operator.token")
 	ts token create --role submitter --name anna >anna-new.token 2>/dev/null || unsure "no new token"
 }

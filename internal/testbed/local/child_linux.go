@@ -23,12 +23,12 @@ func freeze(p *os.Process, frozen bool) error {
 	if !frozen {
 		return p.Signal(syscall.SIGCONT)
 	}
-	for began := time.Now(); time.Since(began) < Patience; time.Sleep(time.Millisecond) {
+	for began := time.Now(); time.Since(began) < maxWait(); time.Sleep(time.Millisecond) {
 		if err := p.Signal(syscall.SIGSTOP); err != nil || stopped(p.Pid) {
 			return err
 		}
 	}
-	return fmt.Errorf("it did not stop within %v", Patience)
+	return fmt.Errorf("it did not stop within %v", maxWait())
 }
 
 func stopped(pid int) bool {

@@ -187,8 +187,8 @@ func (c *Cluster) Check() error {
 	return errors.Join(crashes...)
 }
 
-// Until polls until done says so. It gives up if a process crashes, or after
-// [Patience]; what says what it was waiting for.
+// Until polls until done says so. It gives up if a process crashes, or after a
+// couple of minutes (see [Lenient]); what says what it was waiting for.
 func (c *Cluster) Until(ctx context.Context, what string, done func() (bool, error)) error {
 	for began := time.Now(); ; {
 		if ok, err := done(); ok || err != nil {
@@ -197,8 +197,8 @@ func (c *Cluster) Until(ctx context.Context, what string, done func() (bool, err
 		if err := c.Check(); err != nil {
 			return err
 		}
-		if time.Since(began) > Patience {
-			return fmt.Errorf("waited %v in vain for %s", Patience, what)
+		if time.Since(began) > maxWait() {
+			return fmt.Errorf("waited %v in vain for %s", maxWait(), what)
 		}
 		select {
 		case <-time.After(pollInterval):

@@ -136,8 +136,8 @@ func (p *Process) StopWith(signal os.Signal) error {
 	select {
 	case <-p.life.ended:
 		return nil
-	case <-time.After(Patience):
-		return fmt.Errorf("%s did not stop within %v", p.Name, Patience)
+	case <-time.After(maxWait()):
+		return fmt.Errorf("%s did not stop within %v", p.Name, maxWait())
 	}
 }
 

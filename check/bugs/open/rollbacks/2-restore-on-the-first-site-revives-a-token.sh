@@ -14,5 +14,5 @@ anna owner readmit --all >/dev/null && works 1 && anna token revoke --owner mall
 stop $all; rm -r keys; if [ -n "${CONTROL:-}" ]; then cp -a fresh keys; else mv site-a keys; fi
 restore ben
 works 3 || good "the token is refused: $(cat said)"
-worker mallory; patience=40 online mallory && bad "the revoked token reads its account, and has enrolled a worker"
+worker mallory; patience= online mallory && bad "the revoked token reads its account, and has enrolled a worker"
 bad "the revoked token reads its account"

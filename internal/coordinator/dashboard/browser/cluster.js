@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 const run = promisify(execFile);
-export const patienceMs = 900_000; // for anything that must happen, as in internal/testbed/local/patience.go
+const patienceMs = 120_000;
 
 export async function until(what, done) {
   for (const began = Date.now(); !(await done()); await sleep(100)) {

@@ -9,7 +9,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { chromium } from "playwright-core";
-import { Cluster, patienceMs, until } from "./cluster.js";
+import { Cluster, until } from "./cluster.js";
 
 const looks = {
   light: { colorScheme: "light", width: 1200 },
@@ -28,7 +28,6 @@ let browser, page, link, origin, problems = [];
 
 async function newPage(options) {
   const fresh = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1200, height: 800 }, deviceScaleFactor: process.env.SCREENSHOTS ? 2 : 1, ...options });
-  fresh.setDefaultTimeout(patienceMs);
   fresh.on("console", (m) => ["error", "warning"].includes(m.type()) && problems.push(m.text()));
   fresh.on("pageerror", (error) => problems.push(error.stack));
   fresh.on("dialog", (dialog) => problems.push(`a dialog: ${dialog.message()}`));
@@ -86,7 +85,7 @@ before(async () => {
   await cluster.start(3);
   link = await cluster.dashboard();
   origin = new URL(link).origin;
-  browser = await chromium.launch({ timeout: patienceMs, executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim() });
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim() });
   page = await newPage();
 });
 

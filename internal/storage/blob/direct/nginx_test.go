@@ -46,7 +46,7 @@ func (r *rig) startCache(ca *identity.CA) (url string, signal func(syscall.Signa
 	r.t.Cleanup(func() { signal(syscall.SIGKILL); nginx.Wait() })
 	url = "http://" + address
 	for began := time.Now(); status(http.MethodHead, url+"/livez", nil, nil) != http.StatusOK; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > local.Patience {
+		if time.Since(began) > 20*time.Second {
 			r.t.Fatal("nginx has not started")
 		}
 	}
