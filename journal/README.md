@@ -327,7 +327,7 @@ These are logs, and not decisions. The figures of the present code are in [docs/
 | **Tests that changed** | after [a0b6ae58](runs/changed-tests-after-a0b6ae58.md), [ca890a20](runs/changed-tests-after-ca890a20.md), [810e1c4c, with the gate](runs/changed-tests-after-810e1c4c.md), [88c8937c](runs/changed-tests-after-88c8937c.md), [759394f8](runs/changed-tests-after-759394f8.md), [4f5eb723](runs/changed-tests-after-4f5eb723.md), [6db983a2](runs/changed-tests-after-6db983a2.md), [9ac44aa7](runs/changed-tests-after-9ac44aa7.md) and [f22bbd51](runs/changed-tests-after-f22bbd51.md) |
 | **Attacks on the fixes after f12b5150** | [on `exec` and the jail](runs/attack-on-exec-and-the-jail.md), [on the changed tests](runs/changed-tests-after-f12b5150.md) |
 | **Testers before f12b5150** | [of the core](runs/tester-core.md), [of the clients](runs/tester-clients.md), [of the operator's tools](runs/tester-operator.md); of the fixes to [blobs](runs/tester-blobs.md), [replication](runs/tester-replica.md) ([again](runs/tester-replica2.md)), [scheduling](runs/tester-break-liveness.md) and [the jail](runs/tester-break-jail.md). A second set tested [the core](runs/tester-core2.md), [the clients](runs/tester-clients2.md) and [the operator's tools](runs/tester-operator2.md) at ace4183. The files `runs/changed-tests-*.md` list each change to a test, with its check. Another tester attacked [the fixes to the ledger](runs/tester-break-ledger2.md), and [one more](runs/tester-break-ledger3.md) the last of them. Two more attacked the fixes to the lab's commands, [one](runs/tester-break-client2.md) after [the other](runs/tester-break-client3.md). Two more attacked [those to storage](runs/tester-break-storage2.md) ([again](runs/tester-break-storage3.md), [a third time](runs/tester-break-storage4.md) and [a fourth](runs/tester-break-storage6.md)). A third set tested [the core](runs/tester-core3.md), [the clients](runs/tester-clients3.md) and [the operator's tools](runs/tester-operator3.md) at 00d50eb. Others attacked the fixes that followed: to [blame](runs/tester-break-blame.md), the ledger ([1](runs/tester-break-ledger4.md), [2](runs/tester-break-ledger6.md), [3](runs/tester-break-last7.md), [4](runs/tester-break-last8.md)), the jail ([1](runs/tester-break-jail4.md), [2](runs/tester-break-jail6.md), [3](runs/tester-break-jail8.md), [4](runs/tester-break-verify8.md)) and the clients ([1](runs/tester-break-client6.md), [2](runs/tester-break-client7.md)). A fourth set tested [the core](runs/tester-core4.md), [the clients](runs/tester-clients4.md) and [the operator's tools](runs/tester-operator4.md) at 50c21cc. Others attacked the fixes that followed: to [storage](runs/tester-break-storage8.md), [the jail](runs/tester-break-jail8.md), [`exec`](runs/tester-break-client8.md) and [`verify`](runs/tester-break-verify8.md). |
-| **Attacks and reviews** | [six attacks together](runs/attacks-together.md), [programs that would convict honest workers](runs/tester-break-steps.md), [of the protocol](runs/review.md), [of the jail](runs/jail-review.md), [of the jail again and of receipts](runs/second-jail-review.md), [of the old scheduler](runs/attacks.md), [of the draw](runs/attacking-the-draw.md), [of the draw again](runs/second-attack.md), [of parts and shares](runs/attack-on-parts-and-shares.md) |
+| **Attacks and reviews** | [six attacks together](runs/attacks-together.md), [programs that would convict honest workers](runs/tester-break-steps.md), [of the protocol](runs/review.md), [of the jail](runs/jail-review.md), [of the jail again and of receipts](runs/second-jail-review.md), [of the old scheduler](runs/attacks.md), [of the draw](runs/attacking-the-draw.md), [of the draw again](runs/second-attack.md), [of parts and shares](runs/attack-on-parts-and-shares.md), [of the changes after a0b6ae58](runs/attack-on-the-changes-after-a0b6ae58.md) |
 
 ## The commits that entries cite
 
