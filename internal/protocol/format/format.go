@@ -43,6 +43,7 @@ var Releases = []Numbers{
 	{Release: "93e004dd", Tree: 1, Commitment: 9, Jail: 9, Evidence: 4, Receipt: 3, Data: 4},
 	{Release: "85913f0d", Tree: 1, Commitment: 10, Jail: 10, Evidence: 4, Receipt: 3, Data: 5},
 	{Release: "88a5a826", Tree: 1, Commitment: 11, Jail: 11, Evidence: 4, Receipt: 3, Data: 6},
+	{Release: "0.7.0", Tree: 1, Commitment: 12, Jail: 12, Evidence: 4, Receipt: 3, Data: 8},
 }
 
 // OwnJailSince is the first commitment under which the jail has a version of its own. Before, they had one number.

@@ -83,7 +83,7 @@ func TestNoReleasedFormatChanges(t *testing.T) {
 }
 
 // releasedStateVersion is the ledger.StateVersion of the latest release.
-const releasedStateVersion = 22
+const releasedStateVersion = 23
 
 func must[T any](value T, err error) T {
 	if err != nil {
