@@ -2,7 +2,7 @@
 
 **The question.** `changing_fleet` and `late_turn` are 0.06 from their targets, and their last job waits 20 s in a drawn party's queue. Can the order of first runs, checks and draws close that?
 
-**The answer.** No. The best rule gains 0.01 to 0.02, and none is on the main line. The switches are in ed1fe0c3, where `measure/sweep.sh` plays them.
+**The answer.** No. The best rule gains 0.01 to 0.02, and none is on the main line. The switches are in 607a98c6, where `measure/sweep.sh` plays them.
 
 Each row is one change by itself. These are simulated means from seed 1001 on: 400 seeds for the first two nights, with an error of 0.004, and 128 for the others, with about 0.015.
 
