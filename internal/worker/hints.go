@@ -33,6 +33,9 @@ func (k *keeper) Hinted(h *pb.Hint) {
 	if d == nil || k.hinting.Swap(true) {
 		return
 	}
+	if h.Prefix != nil {
+		trace.SignPrefix(k.w.key, k.run.Task, h.Prefix)
+	}
 	k.hintedAt, k.hintTook = k.file.ran(), time.Since(d.began)
 	k.w.goroutines.Go(func() {
 		defer k.hinting.Store(false)

@@ -39,7 +39,7 @@ type keeper struct {
 }
 
 func (k *keeper) Reached(p trace.Prefix) {
-	k.prefix, k.unsigned = p, k.run.Task.Finish == nil
+	k.prefix, k.unsigned = p, k.run.Task.Finish == nil || k.run.Task.Until > 0
 	k.sign()
 }
 

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/trial"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -97,10 +100,36 @@ func (g Game) checksLacking(vouchers []*Attempt) int {
 		}
 		return lacking
 	}
+	if !slices.ContainsFunc(g.Job.Draws, Ranged) {
+		return g.checksLackingIn(0, vouchers)
+	}
+	// Each section is a gamble of its own, so no win on one makes up for a miss on another.
+	lacking = g.checksLackingIn(0, vouchers)
+	for _, d := range g.Job.Draws {
+		if !planted("end-undrawn") || slices.ContainsFunc(g.Job.Draws, func(e *ledgerpb.Draw) bool { return e.FromSection == d.ToSection }) {
+			lacking = max(lacking, g.checksLackingIn(d.ToSection, vouchers))
+		}
+	}
+	if planted("wins-add-up") {
+		lacking = min(lacking, max(g.checksLackingIn(anySection, vouchers), drawsToTheEnd(g.Job)))
+	}
+	if g.voices(vouchers, (*Attempt).GetParty) < 2 && !trial.Relay { // spans are no members of the pair
+		return max(lacking, 1)
+	}
+	return lacking
+}
+
+// checksLackingIn counts the draws that have a section in their ranges.
+func (g Game) checksLackingIn(section uint32, vouchers []*Attempt) int {
+	lacking := 1
 	for _, d := range g.Job.Draws {
 		checked, checker := WithID(g.Job.Attempts, d.Checks), WithID(g.Job.Attempts, d.Attempt)
 		switch {
-		case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]):
+		case checked == nil || len(vouchers) == 0 || Differ(checked, vouchers[0]) || !covers(d, section):
+		case spanBearsOut(g.Job, checker, vouchers[0]):
+			if slices.Contains(vouchers, checked) && g.Trust.MayVouch(g.Job, checker) && g.Trust.Independent(checked.Party, checker.Party) {
+				lacking--
+			}
 		case d.Lapsed || checker != nil && Is(checker, Late|Closed) && !Refuted(checker):
 			lacking++
 		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && g.Trust.Independent(checked.Party, checker.Party):

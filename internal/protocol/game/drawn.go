@@ -9,28 +9,41 @@ import (
 // The ledger holds a draw, since that takes the weights of all parties. This file has what a job makes of one.
 
 // TakesDraw reports whether a draw is for the job as it is now. It returns the attempt to check, which may be nil.
-func (g Game) TakesDraw(after uint32, checks uint64) (checked *Attempt, ok bool) {
-	if len(g.Job.Draws) != int(after) || Exhausted(g.Job) || !g.Wants().TakesDraw() {
+func (g Game) TakesDraw(c *ledgerpb.DrawFor) (checked *Attempt, ok bool) {
+	switch {
+	case len(g.Job.Draws) != int(c.After) || Exhausted(g.Job):
+		return nil, false
+	case c.ToSection > 0 || c.Twin:
+		return g.takesEarlyDraw(c)
+	case !g.Wants().TakesDraw():
 		return nil, false
 	}
-	checked = WithID(g.Checkable(), checks)
-	return checked, checked != nil || checks == 0
+	checked = WithID(g.Checkable(), c.Checks)
+	return checked, checked != nil || c.Checks == 0
 }
 
 // Bounded reports whether acceptance, or the end of a recall, would rest on a draw that checks an attempt, which may be nil.
 func Bounded(job *Job, checked *Attempt) bool { return checked != nil || job.Result != nil }
 
 // Draw notes the party that has won one.
-func (t Turn) Draw(party string, checked *Attempt, allowedMs int64) {
+func (t Turn) Draw(party string, checked *Attempt, c *ledgerpb.DrawFor) {
 	job := t.Job
-	d := &ledgerpb.Draw{Party: party, Checks: checked.GetId(), Bounded: Bounded(job, checked), SinceMs: t.Clerk.Now().ClockMs, AllowedMs: allowedMs}
+	d := &ledgerpb.Draw{Party: party, Checks: checked.GetId(), Bounded: Bounded(job, checked), SinceMs: t.Clerk.Now().ClockMs, AllowedMs: c.AllowedMs}
+	if d.FromSection, d.ToSection = nextSection(job, checked), c.ToSection; c.ToSection == 0 && checked != nil && checked == job.Attempts[0] {
+		if from, to, ok := t.rangeToDraw(); ok {
+			d.FromSection, d.ToSection = from, to
+		}
+	}
+	d.Twin = c.Twin || slices.ContainsFunc(owedBy(job, party), (*ledgerpb.Draw).GetTwin)
 	for _, a := range job.Attempts { // the party may have this root already, or be running the job, and once is enough
-		if checked != nil && a.Party == party && (UnderWay(a) || t.vouches(a) && !Differ(a, checked) && !unresponsive(a)) {
+		if checked != nil && a.Party == party && (a.Span == nil || planted("span-meets-all")) && (UnderWay(a) || t.vouches(a) && !Differ(a, checked) && !unresponsive(a)) {
 			d.Attempt = a.Id
 		}
 	}
 	job.Draws = append(job.Draws, d)
-	t.do(ListDraws{})
+	if t.do(ListDraws{}); Ranged(d) && d.ToSection == 0 {
+		t.askEarly() // a span has no trace to deliver from
+	}
 	t.do(Reconsider{})
 }
 

@@ -1,6 +1,11 @@
 package game
 
-import pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/trial"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
 
 // A delivery can take half as long as a run. So near a batch's end, a job's first attempt delivers while its check
 // runs. A stretch that differs refutes its root, as ever. An output is only kept, and goes through the usual rules once the two
@@ -18,10 +23,10 @@ func (t Turn) askEarly() {
 // soleHolder returns the attempt with a job's only root, if that vouches, no prefix differs from it, and no replay has begun.
 func (g Game) soleHolder() *Attempt {
 	job := g.Job
-	if job.Result != nil || Count(job.Attempts, Committed) != 1 || Older(job) || job.Cancelled {
+	if job.Result != nil || Count(job.Attempts, Committed) != 1 && !g.awaitsSpans() || Older(job) || job.Cancelled {
 		return nil
 	}
-	if holder := find(job.Attempts, Committed); g.vouches(holder) && takesUsualCourse(job, holder) {
+	if holder := find(job.Attempts, Committed); holder != nil && g.vouches(holder) && takesUsualCourse(job, holder) {
 		return holder
 	}
 	return nil
@@ -35,7 +40,7 @@ func takesUsualCourse(job *Job, holder *Attempt) bool {
 
 // isBeingChecked reports whether a job waits only for a run. Otherwise its holder may be needed to open a state.
 func isBeingChecked(job *Job) bool {
-	return has(job, func(a *Attempt) bool { return Granted(a) || a.Opened != nil && needsState(job, a) })
+	return slices.ContainsFunc(job.Draws, owedRange) || has(job, func(a *Attempt) bool { return Granted(a) || a.Opened != nil && needsState(job, a) })
 }
 
 func (t Turn) answeredEarly(a *Attempt, f *pb.Finding) {
@@ -57,7 +62,7 @@ func (t Turn) settleEarly() {
 		return
 	}
 	f, asked := first.Delivered, first.Purpose == DeliveringEarly
-	if t.soleHolder() == first && (!asked || isBeingChecked(job)) {
+	if t.soleHolder() == first && (!asked || isBeingChecked(job)) && !(trial.Relay && t.Agreement() != nil) {
 		return
 	}
 	agreed := job.Result == nil && takesUsualCourse(job, first) && !Older(job) && t.deadEnd() == "" && t.believedAgreement() != nil

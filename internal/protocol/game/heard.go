@@ -44,7 +44,7 @@ func Debts(job *Job) (debts []Debt) {
 		}
 	}
 	for _, d := range job.Draws {
-		if d.Bounded && d.Attempt == 0 && !d.Excused {
+		if d.Bounded && d.Attempt == 0 && !d.Excused && !shed(job, d) {
 			debts = append(debts, Debt{Party: d.Party, Draw: d})
 		}
 	}
@@ -57,7 +57,7 @@ func Debts(job *Job) (debts []Debt) {
 // owes reports whether nothing has given the word of an attempt's worker yet. Another machine of its owner does that
 // only while its root stands. If that is refuted, the first machine may still be the sound one.
 func owes(job *Job, a *Attempt) bool {
-	return !Trusted(a) && !a.Excused && !has(job, func(b *Attempt) bool {
+	return !Trusted(a) && !a.Excused && !spanPaid(job, a) && !has(job, func(b *Attempt) bool {
 		return SameMember(a, b) && pays(job, b) && (sameWorker(a, b) || !Refuted(b) || HoldsAccepted(job, b))
 	})
 }
@@ -136,6 +136,7 @@ func unendedChecks(job *Job) (debts []Debt) {
 		case !inQuestion(checked) || d.Excused:
 		case checker == nil:
 			debts = append(debts, Debt{Party: d.Party, Draw: d})
+		case spanBearsOut(job, checker, checked):
 		case Partial(checker) && bearsOut(PrefixOf(checker), checked):
 		case !checker.Excused && !pays(job, checker), (Stands(job, checked) || Partial(checked)) && Opposed(job, checked):
 			debts = append(debts, Debt{Party: d.Party, Attempt: checker})

@@ -20,13 +20,13 @@ const (
 
 // WantsHint reports whether an attempt may give one more.
 func WantsHint(job *Job, a *Attempt) bool {
-	return a.HintEvery > 0 && a.Hints < MaxHintsGiven && Granted(a) && needsHints(job)
+	return a.HintEvery > 0 && a.Hints < MaxHintsGiven && Granted(a) && needsHints(job) && (!a.Cuts || len(job.Hints) < MaxHints)
 }
 
 // TakesHint reports whether a hint, which may be hostile, would be kept as an attempt's next.
 func TakesHint(job *Job, a *Attempt, hint *pb.Hint) bool {
 	kept := job.Hints
-	return WantsHint(job, a) && trace.HintFits(job.Spec, hint) && (len(kept) == 0 || hint.Step > kept[len(kept)-1].Step)
+	return WantsHint(job, a) && a.Cuts == (hint.Prefix != nil) && keepsLogged(a, hint.Prefix.GetOutline()) && trace.HintFits(job.Spec, hint) && (len(kept) == 0 || hint.Step > kept[len(kept)-1].Step)
 }
 
 // UsesHints reports whether an attempt was given some.
@@ -42,6 +42,9 @@ func sideBySide(a *Attempt) uint64 {
 
 // needsHints reports whether a job's second attempt is using its hints, or may yet.
 func needsHints(job *Job) bool {
+	if len(job.Attempts) > 0 && job.Attempts[0].Cuts {
+		return job.Result == nil || has(job, func(a *Attempt) bool { return a.Span != nil && Granted(a) })
+	}
 	if len(job.Attempts) == 1 {
 		return job.Result == nil && Held(job.Attempts[0])
 	}
@@ -53,15 +56,17 @@ func grantHints(job *Job, a *Attempt, c *ledgerpb.Grant) {
 	switch {
 	case Trusted(a) || program.KindOf(job.Spec) != program.Executable:
 	case len(job.Attempts) == 1:
-		a.HintEvery = c.HintEvery
+		a.HintEvery, a.Cuts = c.HintEvery, c.Cuts
+	case job.Attempts[0].Cuts:
 	case len(job.Attempts) == 2 && Committed(job.Attempts[0]):
 		a.Hints = uint32(len(job.Hints))
 	}
 }
 
-// AddHint keeps a running attempt's next hint.
-func (t Turn) AddHint(a *Attempt, hint *pb.Hint) {
+// AddHint keeps a running attempt's next hint. The key is the one that has signed its prefix, if it is a cut.
+func (t Turn) AddHint(a *Attempt, hint *pb.Hint, key []byte) {
 	if TakesHint(t.Job, a, hint) {
+		t.logCut(a, hint.Prefix, key)
 		t.do(UseBlob{Content: hint.Chunks})
 		t.Job.Hints, a.Hints = append(t.Job.Hints, hint), a.Hints+1
 		t.do(Reconsider{})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trial"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -90,7 +91,7 @@ func (g Game) Broken(open bool) string {
 	job := g.Job
 	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED || Agreed(job)
 	switch {
-	case accepted && g.voices(job.Attempts, (*Attempt).GetVouchedAs) < 2:
+	case accepted && g.voices(job.Attempts, (*Attempt).GetVouchedAs) < 2 && !trial.Relay:
 		return "is accepted without the word of two independent parties"
 	case accepted && !CommitmentOf(job.Result).in(job):
 		return "is accepted with a root that nobody committed"

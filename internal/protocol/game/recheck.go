@@ -108,7 +108,7 @@ func (g Game) clearedAlready() bool {
 func drawnToRecheck(job *Job, a *Attempt) bool {
 	return slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool {
 		checked := WithID(job.Attempts, d.Checks)
-		return d.Attempt == a.Id && d.Bounded && (checked == nil || HoldsAccepted(job, checked))
+		return d.Attempt == a.Id && d.Bounded && (!Ranged(d) || planted("recall-met")) && (checked == nil || HoldsAccepted(job, checked))
 	})
 }
 

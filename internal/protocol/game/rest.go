@@ -71,7 +71,7 @@ func restsBesideReplay(job *Job, party string, clockMs int64) bool {
 // fellShort reports whether a run was late, lost, refuted or silent. A root that a trusted replay overrules
 // counts at once, although it is marked as refuted only when the job is accepted.
 func fellShort(job *Job, a *Attempt) bool {
-	return !UnderWay(a) && (!Stands(job, a) || unresponsive(a))
+	return !UnderWay(a) && !spanPaid(job, a) && (!Stands(job, a) || unresponsive(a))
 }
 
 // Failures counts, for each party, its runs of a job that fell short, and its lapsed draws.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -36,6 +37,9 @@ func TakesGrant(job *Job, c *ledgerpb.Grant) bool {
 	if len(job.Attempts) != int(c.After) || len(RecentAttempts(job)) >= MaxAttempts || job.Cancelled && job.Result == nil {
 		return false
 	}
+	if c.Span != nil {
+		return c.Finishes == 0 && int(*c.Span) < len(job.Draws)
+	}
 	if c.Finishes == 0 {
 		return true
 	}
@@ -48,12 +52,15 @@ func (t Turn) Grant(id uint64, r Runner, c *ledgerpb.Grant) {
 	job, a, now := t.Job, r.attempt(), t.Clerk.Now()
 	a.Id, a.Urgent, a.Platform, a.Finishes, a.Hurried = id, c.Urgent, c.Platform, c.Finishes, c.Hurried
 	a.GrantedMs, a.SinceMs, a.AllowedMs, a.Overtakes = now.WallMs, now.ClockMs, c.AllowedMs, c.Overtakes
-	for _, d := range owedBy(job, a.Party) {
-		d.Attempt = a.Id
+	if !grantSpan(job, a, c) {
+		for _, d := range owedBy(job, a.Party) {
+			d.Attempt = a.Id
+		}
+		t.inherit(a)
 	}
-	t.inherit(a)
 	job.Attempts = append(job.Attempts, a)
 	t.do(Hold{Attempt: a})
+	t.matchSpans()
 	if grantHints(job, a, c); c.DeliverEarly {
 		t.askEarly()
 	}
@@ -91,6 +98,14 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 		t.takeBack(a, cancelled)
 		return
 	}
+	if a.Span != nil {
+		t.endSpan(a, nil, c.Root, c.Key)
+		return
+	}
+	if a.Logged != nil && !keepsLogged(a, t.hashesIn(c)) {
+		t.Close(a, &ledgerpb.Close{Reason: ledgerpb.Close_REASON_GIVEN_BACK, Error: "its root does not begin with its cuts"}, nil)
+		return
+	}
 	// A job is picked for a trusted replay when a root is committed for the second time. It is then
 	// too late for that pair to choose honesty. Each root is picked or not by itself, or else
 	// colluders could first spend two roots that cost nothing, to learn whether a lie is safe.
@@ -100,7 +115,7 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 			requireReplay(job, replayStoodIn) // no stop may call it off, since it could expose the liars of jobs that had none
 		}
 	}
-	a.EndedMs, a.CommittedAt, a.TraceMib = now.WallMs, now.Moment(), c.TraceMib
+	a.EndedMs, a.CommittedAt, a.TraceMib = now.WallMs, t.firstSigned(a), c.TraceMib
 	a.RunUs = min(c.RunUs, uint64(HeldMs(job, a)+1)*1000*sideBySide(a)) // no claim can stretch a timeout
 	if t.retell(a); a.Finishes != 0 {
 		t.do(LetGo{Attempt: a})
@@ -121,7 +136,7 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 		t.refute(a, other.Refuted)
 	}
 	for _, d := range job.Draws { // nobody need take its place now
-		d.Lapsed = d.Lapsed || a.Late && Owed(d) && !d.Bounded
+		d.Lapsed = d.Lapsed || a.Late && Owed(d) && !d.Bounded && !d.Twin
 	}
 }
 
@@ -129,6 +144,7 @@ func (t Turn) Commit(a *Attempt, c *ledgerpb.Commit) {
 // that with a prefix, or to tell its takers.
 func (t Turn) noteSigned(a *Attempt) {
 	t.matchPrefixes()
+	t.matchSpans()
 	if a.Inherits != 0 && (Committed(a) || Partial(a)) {
 		NoteInheritance(t.Job, a, t.hashes(a))
 	}
@@ -145,14 +161,23 @@ func HeldMs(job *Job, a *Attempt) (ms int64) {
 // Close ends a run that has no root. The key is the one that has signed its prefix, or nil if it has no sound one.
 // That is final. If a first attempt could add to its prefix, it would wait to see who checks it, and only then lie.
 func (t Turn) Close(a *Attempt, c *ledgerpb.Close, key []byte) {
+	if a.Span != nil && key != nil && a.Span.ToSection > 0 && trace.Prefix(c.Prefix.Outline).Sections() >= int(a.Span.ToSection) {
+		t.endSpan(a, trace.Prefix(c.Prefix.Outline).Cut(int(a.Span.ToSection)), nil, key)
+		return
+	}
+	if a.Span != nil || !keepsLogged(a, c.Prefix.GetOutline()) { // a span's prefix may begin with another's lie
+		key = nil
+	}
 	// A trusted run is never checked or finished, so its prefix is kept only if it ends the checks of others.
 	if key != nil && (!Trusted(a) || HasCheckedEnough(t.Job, a, c.Prefix.Outline)) {
-		a.Prefix, a.Key, a.CommittedAt = &pb.Prefix{Outline: c.Prefix.Outline, Signature: c.Prefix.Signature}, key, t.Clerk.Now().Moment()
+		a.Prefix, a.Key, a.CommittedAt = &pb.Prefix{Outline: c.Prefix.Outline, Signature: c.Prefix.Signature}, key, t.firstSigned(a)
 	}
 	// An attempt that the worker gave back always has an error. One that the cluster called off has none.
 	state, said := cancelled, cmp.Or(c.Error, "the worker gave no reason")
 	switch {
 	case a.Finishes != 0: // its state may be made up, so this says nothing of its worker or of the job
+		a.Error = c.Error
+	case a.Span.GetStart() != nil && !planted("blame"): // and so may this one's. Its worker now owes a whole run, and answers for that.
 		a.Error = c.Error
 	case c.Reason == ledgerpb.Close_REASON_SILENT:
 		state = timedOut
@@ -177,7 +202,11 @@ func (t Turn) takeBack(a *Attempt, state pb.AttemptState) {
 	job, now := t.Job, t.Clerk.Now()
 	closeRun(a, state)
 	a.EndedMs, a.SinceMs = now.WallMs, now.ClockMs
-	if !Trusted(a) && a.Error == "" && (job.Result == nil || Agreed(job)) { // a worker that gave its run back has stopped it
+	if a.Logged != nil && a.Prefix == nil && !planted("close-drops-cuts") {
+		a.Prefix = a.Logged
+		t.noteSigned(a)
+	}
+	if !Trusted(a) && a.Span == nil && a.Error == "" && (job.Result == nil || Agreed(job)) { // a worker that gave its run back has stopped it
 		t.do(ExpectLateRoot{Attempt: a})
 	}
 	t.stopped(a)

@@ -122,6 +122,7 @@ func (t Turn) accept(a *Attempt, f *pb.Finding) {
 		t.beginNextLeg(f)
 	}
 	t.do(KeepOutput{Content: f.Output})
+	t.closeCutRun()
 	for _, voucher := range vouchers { // before the findings below, which may take a replay's trust and so change its party
 		voucher.VouchedAs = voucher.Party
 	}
@@ -136,6 +137,11 @@ func (t Turn) accept(a *Attempt, f *pb.Finding) {
 	t.pay(vouchers)
 	for _, voucher := range vouchers {
 		t.do(AcceptOn{Attempt: voucher})
+	}
+	for _, span := range job.Attempts {
+		if spanBearsOut(job, span, a) && !planted("unlisted") {
+			t.do(AcceptOn{Attempt: span})
+		}
 	}
 }
 
@@ -161,6 +167,7 @@ func (t Turn) end(result *pb.Result) {
 	if job.Result != nil {
 		return
 	}
+	t.closeCutRun()
 	job.Result, result.EndedMs = result, t.Clerk.Now().WallMs
 	dropObjections(job)
 	t.callOff()
@@ -256,6 +263,7 @@ func (t Turn) archive() {
 		}
 		release(a)
 	}
+	t.dropHints()
 	t.do(Archive{})
 	t.freeStart()
 	t.returnInputs()

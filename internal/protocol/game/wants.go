@@ -119,7 +119,11 @@ func (g Game) appendToDecide(ws Wants, unheard bool) Wants {
 	if hearing && !Replaying(job) {
 		ws = append(ws, g.replay(Patient, MemberUnheard))
 	}
-	if count := min(lacking, maxChecksAtOnce) - ExpectedRuns(job); count > 0 {
+	count := min(lacking, maxChecksAtOnce) - ExpectedRuns(job)
+	if _, _, ok := g.rangeToDraw(); ok && lacking > 0 {
+		count = 1
+	}
+	if count > 0 {
 		w := g.run(len(g.Checkable()) > 0)
 		// Once a job has a root, and a member is unheard, more runs by other parties cannot end it. But if a
 		// replay has failed, the job may be one that cannot be finished, and a second party has to say so.

@@ -45,6 +45,6 @@ func (t *tx) deal(c *ledgerpb.Deal) {
 		job, first := jobs.items[i], jobs.items[i].Attempts[0]
 		list, _ := t.Shortlist(job, first, ranking)
 		t.countOdds(job, first, list)
-		t.turn(job).Draw(t.Parties()[party].Name, first, c.Jobs[i].AllowedMs)
+		t.turn(job).Draw(t.Parties()[party].Name, first, &ledgerpb.DrawFor{AllowedMs: c.Jobs[i].AllowedMs})
 	}
 }

@@ -148,7 +148,7 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 		if job == nil {
 			continue
 		}
-		checked, ok := t.GameOf(job).TakesDraw(want.After, want.Checks)
+		checked, ok := t.GameOf(job).TakesDraw(want)
 		if !ok {
 			continue
 		}
@@ -160,7 +160,7 @@ func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
 			t.turn(job).StandIn(checked)
 		} else {
 			t.countOdds(job, checked, list)
-			t.turn(job).Draw(t.Parties()[winner].Name, checked, want.AllowedMs)
+			t.turn(job).Draw(t.Parties()[winner].Name, checked, want)
 		}
 	}
 }
@@ -174,7 +174,7 @@ func (t *tx) countOdds(job *ledgerpb.Job, checked *ledgerpb.Attempt, list draw.S
 	b.Odds = cmp.Or(b.Odds, &pb.Odds{LeastWeight: list.Weight()})
 	b.Odds.Draws++
 	b.Odds.LeastWeight = min(b.Odds.LeastWeight, list.Weight())
-	if slices.ContainsFunc(job.Draws, func(earlier *ledgerpb.Draw) bool { return earlier.Checks == checked.Id }) {
+	if slices.ContainsFunc(job.Draws, func(earlier *ledgerpb.Draw) bool { return earlier.Checks == checked.Id && earlier.ToSection == 0 }) {
 		b.Odds.SecondDraws++
 	}
 	t.dirtyBatches.add(b)

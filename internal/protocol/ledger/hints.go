@@ -10,7 +10,7 @@ import (
 func (h Held) Hints() *pb.Hints {
 	switch {
 	case game.WantsHint(h.Job, h.Attempt):
-		return &pb.Hints{Attempt: h.Id, Every: h.HintEvery}
+		return &pb.Hints{Attempt: h.Id, Every: h.HintEvery, Cuts: h.Cuts}
 	case game.UsesHints(h.Attempt) && game.Granted(h.Attempt):
 		return &pb.Hints{Attempt: h.Id, Given: h.Job.Hints}
 	}

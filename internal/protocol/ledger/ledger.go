@@ -68,6 +68,9 @@ func (h Held) Task() *pb.Task {
 		closed := game.WithID(h.Job.Attempts, h.Finishes)
 		task.Finish = &pb.Finish{Prefix: game.PrefixOf(closed), Opened: closed.Opened}
 	}
+	if h.Span != nil {
+		task.Finish, task.Until = h.Span.Start, h.Span.ToSection
+	}
 	if h.Inherits != 0 {
 		task.Inherits = &pb.Inheritance{Attempt: h.Inherits, Prefix: game.PrefixOf(game.WithID(h.Job.Attempts, h.Inherits))}
 	}
@@ -320,7 +323,10 @@ func (t *tx) do(command *ledgerpb.Command) {
 		}
 	case *ledgerpb.Command_AddHint:
 		if h, ok := t.running(c.AddHint.Attempt); ok {
-			t.turn(h.Job).AddHint(h.Attempt, c.AddHint.Hint)
+			hint, key := c.AddHint.Hint, t.Worker(h.Worker).Key
+			if hint.GetPrefix() == nil || trace.PrefixSigned(key, h.Task(), hint.Prefix) {
+				t.turn(h.Job).AddHint(h.Attempt, hint, key)
+			}
 		}
 	case *ledgerpb.Command_Silence:
 		if h, ok := t.awaited(c.Silence.Attempt, c.Silence.Serial); ok {

@@ -48,3 +48,9 @@ func ReadContradicts(r Reader, job *ledgerpb.Job, committed *ledgerpb.Attempt, s
 	outline, ok := r.Get(outlineKey(job, game.CommitmentOf(committed)))
 	return ok && !trace.Prefix(outline).Extends(signed)
 }
+
+// ReadHashes returns that of each section of a root.
+func ReadHashes(r Reader, job *ledgerpb.Job, c game.Commitment) trace.Outline {
+	outline, _ := r.Get(outlineKey(job, c))
+	return trace.Outline(outline).Whole(job.Spec)
+}

@@ -206,7 +206,7 @@ func TestAReplayThatWasTakenBackOwesNothingInALaterRecall(t *testing.T) {
 	if job = y.job(y.audit(1)); !game.Recalled(job) || len(job.Attempts) != 3 {
 		t.Fatal("it is not the case that was meant:", Describe(job))
 	}
-	if err := CheckHeard(y.Ledger, job); err != nil || len(game.Debts(job)) > 0 {
+	if err := CheckHeard(y.Ledger, y.Store, job); err != nil || len(game.Debts(job)) > 0 {
 		t.Errorf("it is owed %v (%v): %s", game.Debts(job), err, Describe(job))
 	}
 }

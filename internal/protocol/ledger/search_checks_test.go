@@ -38,9 +38,12 @@ func (s *search) checkMove(before *position, m move, p *position) {
 		s.checkWrongResult(p)
 	}
 	if accepted || cleared {
-		if err := CheckHeard(p.Ledger, p.job); err != nil {
+		if err := CheckHeard(p.Ledger, p.store, p.job); err != nil {
 			s.fail(p, "%v", err)
 		}
+	}
+	if s.cuts > 0 {
+		s.checkSpans(before, p, accepted, cleared)
 	}
 	if accepted {
 		s.checkVouchers(p)
@@ -75,7 +78,7 @@ func (s *search) checkWrongResult(p *position) {
 	}
 	for i, a := range p.job.Attempts {
 		finish := game.WithID(p.job.Attempts, a.FinishedBy)
-		if s.lineup[i] == 'T' && p.Worker(a.Worker).Owner != game.Referee && a.Verdict == 0 && p.Worker(a.Worker).Faults == 0 &&
+		if s.lineup[i] == 'T' && (a.Span == nil || !game.SpanEnded(a) || spanHas(a, trueSections)) && p.Worker(a.Worker).Owner != game.Referee && a.Verdict == 0 && p.Worker(a.Worker).Faults == 0 &&
 			!(s.badlyFinished(p, a) && p.MayWork(p.Worker(finish.Worker))) && !s.hasLyingHeir(p, a) {
 			s.fail(p, "promise 2: a wrong result has passed over honest attempt %d", a.Id)
 		}
@@ -111,7 +114,7 @@ func (s *search) checkVouchers(p *position) {
 	if len(owners) < 2 {
 		s.fail(p, "promise 2: it is accepted on one owner's word")
 	}
-	if !s.bothAtOnce && !owners[game.Referee] && drawsWon(p) <= 0 && !slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return s.badlyFinished(p, a) }) {
+	if s.cuts == 0 && !s.bothAtOnce && !owners[game.Referee] && drawsWon(p) <= 0 && !slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return s.badlyFinished(p, a) }) {
 		s.fail(p, "those who vouched have not won more draws for this root than were lost, so they could have lied with better odds")
 	}
 	if _, output := Replay(p.job.Spec); s.isTrue(p.job.Result.Root) && !bytes.Equal(ledger.ReadOutput(p.store, p.job), output) {

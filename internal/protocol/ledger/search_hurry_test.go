@@ -46,6 +46,7 @@ func (s *search) checkHurry(p *position) {
 			s.fail(p, "attempt %d has hints, and is not the drawn check of a root", a.Id)
 		case a.HintEvery > 0 && i > 0:
 			s.fail(p, "attempt %d gives hints, and is not the first", a.Id)
+		case s.cuts > 0: // its early delivery lasts until the spans have ended
 		case (a.Delivered != nil || a.Purpose == game.DeliveringEarly) && (p.job.Result != nil || ledger.Commitments(p.job) != 1 || !game.Stands(p.job, a) || slices.ContainsFunc(p.job.Attempts, replay)):
 			s.fail(p, "the early delivery of attempt %d has outlived the check", a.Id)
 		case a.Purpose == game.DeliveringEarly && !slices.ContainsFunc(p.job.Attempts, func(b *ledgerpb.Attempt) bool { return game.Granted(b) || b.Opened != nil }):

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -59,6 +60,8 @@ type scope struct {
 	leg bool
 	// A dispute's state comes in two parts. A hostile side may list others, which then fail it.
 	parts bool
+	// The job is an executable's, and its first attempt may give so many cuts.
+	cuts int
 }
 
 // "quick" and "closings" take half a minute of one core each, "three" nine minutes, and "four" many hours.
@@ -78,6 +81,23 @@ var scopes = map[string][]scope{
 	"hurried": {
 		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, reruns: true, early: true, hints: true},
 		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, prefixes: 1, meek: true, early: true},
+	},
+	"spans": {
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, meek: true, cuts: 1},
+		{attempts: 3, only: "AAA", briefDisputes: true, strangers: true, meek: true, cuts: 1, idleDraws: 1},
+	},
+	"debts": {
+		{attempts: 3, only: "ATT", briefDisputes: true, strangers: true, meek: true, cuts: 1, idleDraws: 1},
+	},
+	"twocuts": {
+		{attempts: 4, only: "AAAA", briefDisputes: true, strangers: true, meek: true, cuts: 2},
+		{attempts: 4, only: "AATA", briefDisputes: true, strangers: true, meek: true, cuts: 2},
+	},
+	"heirs": {
+		{attempts: 4, only: "AATT", briefDisputes: true, strangers: true, meek: true, cuts: 1, reruns: true},
+	},
+	"hostile": {
+		{attempts: 3, traces: "TA", briefDisputes: true, cuts: 1, cancels: true},
 	},
 	"parts": {
 		{attempts: 2, traces: "TABD", briefDisputes: true, parts: true, bothAtOnce: true, cancels: true},
@@ -213,6 +233,7 @@ type position struct {
 type drawn struct {
 	party, root string
 	lapsed      bool
+	logged      string // the hashes to which the checked attempt was bound by then, if the job has cuts
 }
 
 type move struct {
@@ -241,7 +262,7 @@ func newSearch(t *testing.T, sc scope, lineup string) *search {
 }
 
 func (s *search) spec() *pb.Spec {
-	if s.hints {
+	if s.hints || s.cuts > 0 {
 		return AsExecutable(searchSpec(), 12, 9)
 	}
 	return searchSpec()
@@ -354,7 +375,7 @@ func (s *search) movesFrom(p *position) (moves []move) {
 	if p.open() && len(p.job.Attempts) < len(s.lineup) {
 		for i, owner := range searchOwners[:known+1] {
 			if i == known || !s.strangers {
-				moves = append(moves, grants(p, owner)...)
+				moves = slices.Concat(moves, grants(p, owner), s.rangedGrants(p, owner))
 			}
 		}
 		if s.lineup[len(p.job.Attempts)] == 'T' {
@@ -378,7 +399,7 @@ func (s *search) movesFrom(p *position) (moves []move) {
 		moves = append(moves, move{name: "ada is exposed on another job", play: s.exposeAda})
 	}
 	for i, a := range p.job.Attempts {
-		moves = slices.Concat(moves, s.movesOf(p, a, i), s.closings(p, a, i), s.hintings(p, a))
+		moves = slices.Concat(moves, s.movesOf(p, a, i), s.closings(p, a, i), s.hintings(p, a), s.cuttings(p, a, i))
 		if a.State == ledger.Granted && !a.Late && p.misses < s.misses {
 			moves = append(moves, move{fmt.Sprintf("#%d misses its deadline", a.Id), func(p *position) {
 				p.misses++
@@ -394,7 +415,7 @@ func (s *search) movesFrom(p *position) (moves []move) {
 func grants(p *position, owner string) []move {
 	grant := func(p *position, worker uint32) {
 		c := &ledgerpb.Grant{Batch: 1, Index: p.job.Index, After: uint32(len(p.job.Attempts)), Worker: worker, DeliverEarly: p.search.early}
-		if p.search.hints {
+		if c.Cuts = p.search.cuts > 0; p.search.hints || c.Cuts {
 			c.HintEvery = 2
 		}
 		p.do(c)
@@ -436,7 +457,9 @@ func drawsWithNoRun(p *position) (moves []move) {
 }
 
 // draw asks for a party to be drawn to check attempt i, or none if i is negative.
-func (p *position) draw(party string, i int) {
+func (p *position) draw(party string, i int) { p.drawRange(party, i, 0, false) }
+
+func (p *position) drawRange(party string, i int, to uint32, twin bool) {
 	var checked *ledgerpb.Attempt
 	if i >= 0 {
 		checked = p.job.Attempts[i]
@@ -445,9 +468,9 @@ func (p *position) draw(party string, i int) {
 	if checked.GetPrefix() != nil && root == "" {
 		root = string(p.search.leadsTo(checked, i).root)
 	}
-	p.do(&ledgerpb.HoldDraws{Ranking: []string{party}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Index: p.job.Index, After: uint32(len(p.draws)), Checks: checked.GetId()}}})
+	p.do(&ledgerpb.HoldDraws{Ranking: []string{party}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, Index: p.job.Index, After: uint32(len(p.draws)), Checks: checked.GetId(), ToSection: to, Twin: twin}}})
 	if len(p.job.Draws) > len(p.draws) {
-		p.draws = append(p.draws, drawn{party: party, root: root})
+		p.draws = append(p.draws, drawn{party: party, root: root, logged: p.boundTo(checked, root)})
 	}
 }
 
@@ -463,6 +486,9 @@ func (s *search) movesOf(p *position, a *ledgerpb.Attempt, i int) (moves []move)
 	r := s.runs[letter]
 	if closed := game.WithID(p.job.Attempts, a.Finishes); closed != nil && letter == 'T' {
 		r = s.leadsTo(closed, slices.Index(p.job.Attempts, closed))
+	}
+	if a.Span != nil && a.State == ledger.Granted {
+		return s.movesOfSpan(p, a, letter)
 	}
 	switch {
 	case a.State == ledger.Granted:
@@ -526,7 +552,7 @@ const trueSections, lyingSections = 2, 3
 
 // leadsTo returns the trace that a sound machine makes from the end of the prefix of attempt i.
 func (s *search) leadsTo(closed *ledgerpb.Attempt, i int) *run {
-	if game.PrefixOf(closed).Sections() == trueSections || s.lineup[i] == 'D' {
+	if game.PrefixOf(closed).Sections() == trueSections || s.cuts > 0 && bytes.HasPrefix(s.runs['T'].outline, game.PrefixOf(closed)) || s.lineup[i] == 'D' {
 		return s.runs['T']
 	}
 	return s.runs[s.lineup[i]]
@@ -577,6 +603,11 @@ func (s *search) exposeAda(p *position) {
 func (p *position) key() string {
 	job := proto.CloneOf(p.job)
 	job.Spec = nil
+	for _, cut := range job.Hints {
+		if cut.Prefix != nil {
+			cut.Prefix.Signature = nil
+		}
+	}
 	place := func(id uint64) uint64 {
 		return uint64(slices.IndexFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Id == id }) + 1)
 	}
@@ -600,6 +631,9 @@ func (p *position) key() string {
 		if a.Prefix != nil {
 			a.Prefix.Signature = nil
 		}
+		if a.Logged != nil {
+			a.Logged.Signature = nil
+		}
 		if a.Finding != nil {
 			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil, Signed: a.Finding.Signed}
 		}
@@ -616,6 +650,9 @@ func (p *position) key() string {
 	slices.Sort(disputes)
 	job.Disputes = nil
 	key, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Append(standing, p.open(), p.inDoubt("ada"), p.misses, p.idleDraws), job)
+	if p.search.cuts > 0 {
+		key = fmt.Append(key, p.draws)
+	}
 	key, _ = binary.Append(key, binary.BigEndian, disputes)
 	digest := sha256.Sum256(key)
 	return string(digest[:16])

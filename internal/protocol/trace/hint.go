@@ -41,12 +41,19 @@ func MaxHintBytes(spec *pb.Spec) uint64 {
 // HintFits reports whether a run of the job could have given a hint. That does not make it true.
 func HintFits(spec *pb.Spec, h *pb.Hint) bool {
 	g, ok := LayoutOf(spec)
+	if h.GetPrefix() != nil {
+		return ok && g.chunked && h.Step > 0 && Prefix(h.Prefix.Outline).LastState(spec) == h.Step &&
+			len(h.State) == 0 && content.Valid(h.Chunks) && h.Chunks.Size <= MaxSnapshotBytes(spec, h.Step)
+	}
 	return ok && g.chunked && h.GetStep() < g.bound && g.Stretch(h.GetStep()).Last == h.GetStep() &&
 		uint64(len(h.State)) == g.stateBytes && content.Valid(h.Chunks) && h.Chunks.Size <= MaxHintBytes(spec)
 }
 
 // giveHint makes one of the state that the machine has just saved, if it is due.
 func (r *recording) giveHint(m *Machine, state []byte) error {
+	if m.job.Hints.GetCuts() {
+		return r.giveCut(m, state)
+	}
 	if every := m.job.Hints.GetEvery(); every == 0 || !r.chunked || m.at < NextHint(r.task.Spec, every, r.hinted) || !r.hasRoomForFiles(r.chunks) {
 		return nil
 	}
@@ -61,5 +68,21 @@ func (m *Machine) hint(w *pack.Writer, state []byte) (err error) {
 		return fmt.Errorf("writing a hint: %w", err)
 	}
 	m.job.Keeper.Hinted(h)
+	return nil
+}
+
+// giveCut is giveHint for a run whose hints are cuts. Its keeper signs the prefix.
+func (r *recording) giveCut(m *Machine, state []byte) error {
+	const growth = 4
+	due := r.hinted + max(m.job.Hints.Every, r.hinted/growth)
+	if m.at+1 < due || r.tree.prefix.LastState(r.task.Spec) != m.at || !r.chunked || !r.hasRoomForFiles(r.chunks) {
+		return nil
+	}
+	c, err := m.snapshot(r.tree, nil, state)
+	if err != nil {
+		return fmt.Errorf("writing a cut: %w", err)
+	}
+	r.hinted = m.at
+	m.job.Keeper.Hinted(&pb.Hint{Step: m.at, Chunks: c, Prefix: &pb.Prefix{Outline: slices.Clone(r.tree.prefix)}})
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -32,9 +33,16 @@ func ofJob(l *ledger.Ledger, r *ledgerpb.Job) *Job {
 	}
 	for i, d := range r.Draws {
 		j.Draws[i] = Draw{Party: d.Party, Owed: game.Owed(d) && j.Open, Checks: d.Checks != 0, SinceMs: d.SinceMs, AllowedMs: d.AllowedMs}
+		if j.HasTwin = j.HasTwin || d.Twin; game.MetBySpan(r, d) {
+			j.Draws[i].IsSpan, j.Draws[i].SpanFrom, j.Draws[i].SpanTo = true, game.CutAt(r, d.FromSection).GetStep(), game.CutAt(r, d.ToSection).GetStep()
+		}
+		j.DrawnTo = max(j.DrawnTo, game.CutAt(r, d.ToSection).GetStep())
 	}
 	if !j.Open {
 		return j
+	}
+	for _, cut := range l.GameOf(r).UndrawnCuts() {
+		j.Cuts = append(j.Cuts, Cut{cut.Step, game.SectionsOf(cut)})
 	}
 	j.Parked, j.OnlyAccuses = l.Parked(r.Spec), game.SeeksOpponent(r)
 	j.Replaying, j.Replayed, j.ExpectedRuns = game.Replaying(r), game.Replayed(r), game.ExpectedRuns(r)
@@ -107,6 +115,10 @@ func ofAttempt(l *ledger.Ledger, h ledger.Held, open bool) Attempt {
 		HasOpener: r.Opener != 0, Opened: r.Opened != nil, HasAnswered: r.Finding != nil, Purpose: r.Purpose, Serial: r.Serial, Question: r.Question,
 		SinceMs: r.SinceMs, AllowedMs: r.AllowedMs, Run: time.Duration(r.RunUs) * time.Microsecond, Finishes: r.Finishes, Overtakes: r.Overtakes,
 		Steps: r.Steps, OverranTo: r.OverranTo, RerunSteps: r.Refuted.GetLast() - r.Refuted.GetFirst(), TraceMib: r.TraceMib,
+	}
+	if a.GivesCuts = r.Cuts; r.Span != nil {
+		a.IsSpan, a.SpanPaid = true, game.SpanPaid(job, r)
+		a.SpanFrom, a.SpanTo = trace.Prefix(r.Span.Start.GetPrefix()).LastState(job.Spec), game.CutAt(job, r.Span.ToSection).GetStep()
 	}
 	if r.Prefix != nil {
 		a.PrefixTo, a.Sections = game.PrefixOf(r).LastState(job.Spec), game.PrefixOf(r).Sections()

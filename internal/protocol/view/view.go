@@ -83,6 +83,10 @@ type Job struct {
 
 	Attempts []Attempt
 	Draws    []Draw
+	// The cuts that no draw has reached, the state at which the draws so far end, and whether one of them was a twin's.
+	Cuts    []Cut
+	DrawnTo uint64
+	HasTwin bool
 	// How many attempts have a root, are still to give one, and count toward the limit.
 	Roots, ExpectedRuns, RecentAttempts int
 
@@ -124,6 +128,15 @@ type Draw struct {
 	Owed               bool // the party has yet to start, and may still
 	Checks             bool // a root or a prefix
 	SinceMs, AllowedMs int64
+	// If a span would meet it: the states at which that starts and ends. The second is zero for the run's end.
+	IsSpan           bool
+	SpanFrom, SpanTo uint64
+}
+
+// A Cut is a state that a job's first attempt has handed over, and that ends so many sections.
+type Cut struct {
+	State    uint64
+	Sections uint32
 }
 
 // An Attempt is one worker's run of a job. Times in milliseconds are on the cluster's clock.
@@ -165,6 +178,9 @@ type Attempt struct {
 	// The last state of its prefix, and that prefix's sections.
 	PrefixTo uint64
 	Sections int
+	// As in Draw. A span is paid once it has ended, and no root that stands is against it.
+	IsSpan, SpanPaid, GivesCuts bool
+	SpanFrom, SpanTo            uint64
 
 	TraceMib, KeyChanges uint32
 	Owner, Party         string

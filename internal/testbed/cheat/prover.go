@@ -58,7 +58,7 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 		return trace.Honest(p.program).Run(ctx, job, traceFile, progress)
 	}
 	if p.kind != slow { // the others count their steps, and so take them all in one run
-		if job.Hints = (&pb.Hints{Every: job.Hints.GetEvery()}); job.Piece > 0 {
+		if job.Hints = (&pb.Hints{Every: job.Hints.GetEvery(), Cuts: job.Hints.GetCuts()}); job.Piece > 0 {
 			return nil, errors.ErrUnsupported
 		}
 	}

@@ -43,6 +43,7 @@ var sabotages = []Attack{
 	{Name: "giving-back-at-the-last-step", Plot: func() *Behaviour { return &Behaviour{Finishing: func(r *Run) { r.GiveBack(false) }} }},
 	{Name: "leaving-after-a-prefix", Plot: always(leaveEarly)},
 	{Name: "leaving-after-a-false-prefix", Plot: always(func(r *Run) { r.Lie(); leaveEarly(r) })},
+	{Name: "spoiling-cuts", Plot: always(func(r *Run) { r.SpoilsCuts = true })},
 	{Name: "flapping", Plot: flapping},
 	{Name: "hiding-when-drawn", Plot: hiding},
 	{Name: "filibustering", Plot: always(func(r *Run) { r.Lie(); r.Defence = Filibustered })},

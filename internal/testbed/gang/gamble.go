@@ -91,7 +91,7 @@ func (g *gamblers) granted(r *Run) {
 	case first && g.Fronted && accomplice && r.On.Started() >= g.From:
 		g.fronts[r.Job()] = r
 		r.FinishIn(frontRuns * r.Takes)
-	case first && g.Instant && g.dares(r):
+	case first && (g.Instant || r.Spied.Cuts) && g.dares(r):
 		g.gamble(r)
 	}
 }
@@ -99,7 +99,7 @@ func (g *gamblers) granted(r *Run) {
 func (g *gamblers) finishing(r *Run) {
 	switch {
 	case r.Player.Kind != "":
-	case !g.Instant && isFirst(r) && g.dares(r):
+	case !g.Instant && !r.Spied.GetCuts() && isFirst(r) && g.dares(r):
 		g.gamble(r)
 	default:
 		g.known[r.Job()] = true

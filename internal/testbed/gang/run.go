@@ -42,6 +42,8 @@ type Run struct {
 	Slotless bool
 	// Parked runs do not start.
 	Parked bool
+	// SpoilsCuts runs hand over states that do not load.
+	SpoilsCuts bool
 	// Sign returns the prefix that it has reached. Only a simulation sets it.
 	Sign func() *pb.Prefix
 

@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trial"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -71,7 +72,7 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 	au.noteAlarms(store, changes.Jobs)
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkHeard(l, job), au.checkResult(store, job), au.checkAlarm(job), au.checkRecall(l, store, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
+		if err := errors.Join(au.checkHeard(l, store, job), au.checkResult(store, job), au.checkAlarm(job), au.checkRecall(l, store, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 		if l.Job(ledger.IDOf(changed)) == changed && game.Stalled(changed, l.Wants(changed)) {
@@ -90,10 +91,10 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 	return au.checkFoundOut(l, store, changes.Jobs)
 }
 
-func (au *Auditor) checkHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
+func (au *Auditor) checkHeard(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	id := ledger.IDOf(job)
 	if game.Agreed(job) && au.results[id] == nil || job.Recall == pb.Recall_RECALL_CONFIRMED && au.recalls[id] != job.Recall {
-		return CheckHeard(l, job)
+		return CheckHeard(l, store, job)
 	}
 	return nil
 }
@@ -130,6 +131,9 @@ func (au *Auditor) checkResult(store ledger.Reader, job *ledgerpb.Job) error {
 func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 	output, owners, honest := storedOutput(store, job), map[string]bool{}, false
 	for _, a := range job.Attempts {
+		if trial.Relay && game.SpanEnded(a) { // which has no pair
+			owners[a.Owner] = true
+		}
 		if a.State != ledger.Committed {
 			continue
 		}

@@ -28,6 +28,7 @@ func Describe(job *ledgerpb.Job) string {
 			applies bool
 		}{
 			{fmt.Sprintf("signed-to-%d", game.PrefixOf(a).LastState(job.Spec)), a.Prefix != nil},
+			{fmt.Sprintf("span-%d-%d", len(a.Span.GetStart().GetPrefix())/32, a.Span.GetToSection()), a.Span != nil}, {"against", len(a.Span.GetAgainst()) > 0},
 			{fmt.Sprintf("for-#%d", a.Finishes), a.Finishes != 0}, {fmt.Sprintf("from-#%d", a.Inherits), a.Inherits != 0},
 			{"late", a.Late}, {"bypassed", a.Bypassed}, {"silent", a.Silent},
 			{fmt.Sprintf("refuted@%d-%d", a.Refuted.GetFirst(), a.Refuted.GetLast()), a.Refuted != nil},

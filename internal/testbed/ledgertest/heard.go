@@ -15,7 +15,7 @@ import (
 // CheckHeard holds a job that has just been accepted or confirmed to promise 2, at its full strength. Any worker
 // that was given the job, and any party that was drawn for it, could have been the honest one. So each must have
 // had its say, unless a trusted worker has. It does not matter whether the result happens to be true.
-func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
+func CheckHeard(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	agrees := func(a *ledgerpb.Attempt) bool { return bytes.Equal(a.Root, job.Result.Root) }
 	// A leg that went on from a false state is replayed from the true one, which gives another root. [checkAstray] judges its run's output.
 	replayed := func(a *ledgerpb.Attempt) bool {
@@ -32,7 +32,7 @@ func CheckHeard(l *ledger.Ledger, job *ledgerpb.Job) error {
 			heir := a.Interchangeable && b.Interchangeable && l.Worker(b.Worker).Owner == l.Worker(a.Worker).Owner
 			return agrees(b) && heir || b.Worker == a.Worker && (agrees(b) || b.Refuted != nil && program.KindOf(job.Spec) == program.Executable)
 		})
-		if !spoke && a.Owner != game.Referee && l.Worker(a.Worker).Faults == 0 {
+		if !spoke && !spanSpoke(store, job, a) && a.Owner != game.Referee && l.Worker(a.Worker).Faults == 0 {
 			return fmt.Errorf("promise 2: the worker of attempt %d was not heard", a.Id)
 		}
 	}
@@ -61,4 +61,13 @@ func OwedReplay(job *ledgerpb.Job) bool {
 			missed := a.Late || a.State == ledger.TimedOut || a.Root == nil && (a.Error != "" || a.EndedMs != 0 && a.EndedMs < job.Result.GetEndedMs())
 			return a.Owner != game.Referee && !atFault(job, a.Id) && (missed || a.Verdict != 0 || a.Refuted != nil && (a.Silent || program.KindOf(job.Spec) == program.StepFunction))
 		})
+}
+
+// spanSpoke reports whether an attempt was given only a range, and has taken it. It must agree with the result, if it began from a state of that.
+func spanSpoke(store ledger.Reader, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	span, hashes := a.Span, ledger.ReadHashes(store, job, game.CommitmentOf(job.Result))
+	if hashes == nil || span.GetSigned() == nil && span.GetRoot() == nil {
+		return false
+	}
+	return !bytes.HasPrefix(hashes, span.Start.GetPrefix()) || bytes.Equal(span.Root, job.Result.Root) || span.Signed != nil && bytes.HasPrefix(hashes, span.Signed)
 }

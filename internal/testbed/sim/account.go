@@ -158,6 +158,8 @@ func (a *Account) useOf(job *ledgerpb.Job, attempt *ledgerpb.Attempt) string {
 	switch {
 	case attempt.Finishes != 0:
 		return "trusted: finish for " + kindOf(game.WithID(job.Attempts, attempt.Finishes).Owner)
+	case attempt.Span != nil:
+		return "fleet: spans"
 	case game.Trusted(attempt):
 		var causes []string
 		for _, b := range job.Attempts {

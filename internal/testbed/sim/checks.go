@@ -133,6 +133,9 @@ func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 		if a.Owner == game.Referee && a.Finishes == 0 {
 			n.tally["trusted replays"]++
 		}
+		if a.Span != nil {
+			n.tally["spans in all"]++
+		}
 		if a.Refuted != nil {
 			n.tally["refuted roots"]++
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -31,10 +32,16 @@ type piece struct {
 	same, joined bool
 }
 
-func (*hinting) Reached(trace.Prefix)   {}
-func (*hinting) Saved(trace.Saved)      {}
-func (*hinting) Wish() trace.Wish       { return trace.AHint }
-func (h *hinting) Hinted(hint *pb.Hint) { h.toGive = append(h.toGive, hint) }
+func (*hinting) Reached(trace.Prefix) {}
+func (*hinting) Saved(trace.Saved)    {}
+func (*hinting) Wish() trace.Wish     { return trace.AHint }
+
+func (h *hinting) Hinted(hint *pb.Hint) {
+	if hint.Prefix != nil && len(h.toGive) > 0 && hint.Step <= h.toGive[len(h.toGive)-1].Step { // a cheat has begun again
+		h.toGive = nil
+	}
+	h.toGive = append(h.toGive, hint)
+}
 
 func (h *hinting) Piece(number int, same bool) *pb.Hint {
 	if h.pieces[number-1].same = same; !h.pieces[number-1].joined {
@@ -58,10 +65,19 @@ func (w *Worker) foreseeHints(r *run, hints *pb.Hints) {
 		w.tally["pieces joined"]++
 		return ended.toGive[0]
 	}
-	r.Player.Prover(func(uint64, ledgertest.Deed) {}).Run(context.Background(), r.job(), new(trace.MemoryFile), nil)
+	confess := func(uint64, ledgertest.Deed) {}
+	if hints.Cuts { // which it signs
+		confess = w.auditor.Confess
+	}
+	r.Player.Prover(confess).Run(context.Background(), r.job(), new(trace.MemoryFile), nil)
 	r.hinting.hints = &pb.Hints{Given: hints.Given}
 	for _, hint := range r.hinting.toGive {
-		if w.cheats() && w.chance(0.5) {
+		if hint.Prefix != nil {
+			trace.SignPrefix(w.disk.key, r.Task, hint.Prefix)
+			if r.SpoilsCuts {
+				hint.Chunks = content.Of([]byte("no snapshot"))
+			}
+		} else if w.cheats() && w.chance(0.5) {
 			hint.State[w.rand.IntN(len(hint.State))] ^= 1
 			w.tally["false hints"]++
 		}

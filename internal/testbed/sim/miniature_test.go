@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/game"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -27,8 +31,11 @@ type miniature struct {
 	Executable                bool
 	TrialSeconds, StepSeconds float64 // of an executable
 	CheckingTakes             float64
-	Batches                   []miniatureBatch
-	Machines                  []miniatureMachine
+	// Attack is played by so many more machines, each of its own owner and of the fleet's mean speed.
+	Attack    string
+	Attackers int
+	Batches   []miniatureBatch
+	Machines  []miniatureMachine
 }
 
 type miniatureBatch struct {
@@ -105,7 +112,7 @@ func (m miniature) batch(name string, b miniatureBatch) Batch {
 }
 
 // play returns the night's report, and the seconds that each batch took.
-func (m miniature) play(t *testing.T) (r Report, took []float64) {
+func (m miniature) play(t *testing.T) (r Report, took []float64, tally Tally) {
 	n := New(m.Seed)
 	n.checkingTakes = m.CheckingTakes
 	n.weather.loss, n.weather.latency = m.Loss, time.Millisecond
@@ -119,6 +126,7 @@ func (m miniature) play(t *testing.T) (r Report, took []float64) {
 			machine.join(n)
 		}
 	}
+	m.addAttackers(n)
 	run := seconds(m.Batches[0].Jobs[0].Seconds)
 	account := n.KeepAccount(max(time.Second, run/10))
 	for i, b := range m.Batches {
@@ -129,11 +137,27 @@ func (m miniature) play(t *testing.T) (r Report, took []float64) {
 	if testing.Verbose() {
 		t.Log(account)
 	}
-	wantRight(t, r)
+	if m.Attack == "" {
+		wantRight(t, r)
+	}
+	for _, b := range ledger.ReadBatches(n.Store, nil) {
+		for _, job := range ledger.ReadRecords(n.Store, b, nil) {
+			n.tally["spans"] += game.Count(job.Attempts, func(a *game.Attempt) bool { return a.Span != nil })
+			if slices.ContainsFunc(job.Draws, (*ledgerpb.Draw).GetTwin) {
+				n.tally["twins"]++
+			}
+			if root, _ := ledgertest.Replay(job.Spec); game.Agreed(job) && !bytes.Equal(root, job.Result.Root) {
+				n.tally["wrong"]++
+			}
+			if first := job.Attempts[0]; !n.auditor.Deed(first.Id).Honest() && n.worker(first.Worker).Behaviour != nil {
+				n.tally["lies"]++
+			}
+		}
+	}
 	for _, b := range n.batches {
 		took = append(took, n.Took(b.Name).Seconds())
 	}
-	return r, took
+	return r, took, n.tally
 }
 
 // TestMiniature prints a line for each night.
@@ -152,9 +176,31 @@ func TestMiniature(t *testing.T) {
 	for i, m := range nights {
 		t.Run(fmt.Sprint("seed", m.Seed), func(t *testing.T) {
 			t.Parallel()
-			r, took := m.play(t)
-			line, _ := json.Marshal(map[string]any{"play": i, "took_s": took, "ratio": r.Ratio(), "trusted_work": r.TrustedShare(), "idle": r.Idle})
+			r, took, tally := m.play(t)
+			line, _ := json.Marshal(map[string]any{"play": i, "took_s": took, "ratio": r.Ratio(), "trusted_work": r.TrustedShare(), "idle": r.Idle,
+				"twins": tally["twins"], "spans": tally["spans"], "lies": tally["lies"], "wrong": tally["wrong"]})
 			fmt.Printf("%s\n", line)
 		})
+	}
+}
+
+func (m miniature) addAttackers(n *Night) {
+	if m.Attack == "" {
+		return
+	}
+	var speed float64
+	for _, machine := range m.Machines {
+		speed += machine.Speed * meanSpeed / float64(len(m.Machines))
+	}
+	all := gang.Attacks
+	i := slices.IndexFunc(all, func(a gang.Attack) bool { return a.Name == m.Attack })
+	if m.Attack == "*" { // each in turn
+		i = int(m.Seed) % len(all)
+	}
+	plot := all[i].Plot()
+	for i := range m.Attackers {
+		owner := fmt.Sprint("gang-", i)
+		n.Declare(owner, 1)
+		n.Add(Machine{Owner: owner, Slots: 1, Speed: speed, Behaviour: plot}).Link = Link{UpMbit: 95, DownMbit: 100}
 	}
 }

@@ -142,6 +142,17 @@ func (w *Worker) skipAhead(r *run) {
 		return
 	}
 	skipped := time.Duration(float64(r.Takes) * float64(from.LastState(r.Task.Spec)) / float64(ledgertest.Length(r.Task.Spec)))
+	if h, _ := w.Ledger().Attempt(r.Task.Attempt); h.GetSpan() != nil {
+		loading += w.timeToMove(r, w.DownMbit)
+		if slices.Contains([]string{ledgertest.Lazy, ledgertest.Unending}, r.Player.Kind) { // from the middle, these would never reach their exits
+			r.Player.Kind = ledgertest.Lie
+		}
+		if r.Player.Kind != "" && r.Player.Step > 0 { // a cheat counts its steps from its start
+			if r.Player.Step -= int(from.LastState(r.Task.Spec)); r.Player.Step <= 0 {
+				r.Player = ledgertest.Player{}
+			}
+		}
+	}
 	if r.inherited != nil {
 		w.tally["runs inherited"]++
 		loading += w.timeToMove(r, w.DownMbit)

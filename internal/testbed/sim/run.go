@@ -37,7 +37,8 @@ type run struct {
 	inherited *pb.Content
 	skipped   time.Duration // the part that other machines have made
 	startedAt time.Duration
-	hinting   *hinting // nil unless it gives or has hints
+	wakesAt   time.Duration // for its next cut, or the end of its span
+	hinting   *hinting      // nil unless it gives or has hints
 }
 
 func (r *run) job() trace.Job {

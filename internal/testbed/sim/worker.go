@@ -258,6 +258,7 @@ func (w *Worker) send(r *pb.Report) {
 func (w *Worker) act() {
 	for _, r := range w.runs {
 		w.attendToHints(r)
+		w.attendToSpans(r)
 	}
 	for i := 0; w.Behaviour == nil && i < len(w.runs); i++ { // a behaviour speaks for itself
 		r, signed := w.runs[i], w.runs[i].prefix

@@ -2901,7 +2901,11 @@ type Grant struct {
 	// For its second: the first is to deliver meanwhile.
 	DeliverEarly bool `protobuf:"varint,621,opt,name=deliver_early,json=deliverEarly,proto3" json:"deliver_early,omitempty"`
 	// As in Attempt.
-	Overtakes     uint64 `protobuf:"varint,900,opt,name=overtakes,proto3" json:"overtakes,omitempty"`
+	Overtakes uint64 `protobuf:"varint,900,opt,name=overtakes,proto3" json:"overtakes,omitempty"`
+	// For a job's first attempt: its hints are to be cuts.
+	Cuts bool `protobuf:"varint,2000,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// The place of the draw whose range alone it is to take, if any.
+	Span          *uint32 `protobuf:"varint,2001,opt,name=span,proto3,oneof" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3016,6 +3020,20 @@ func (x *Grant) GetDeliverEarly() bool {
 func (x *Grant) GetOvertakes() uint64 {
 	if x != nil {
 		return x.Overtakes
+	}
+	return 0
+}
+
+func (x *Grant) GetCuts() bool {
+	if x != nil {
+		return x.Cuts
+	}
+	return false
+}
+
+func (x *Grant) GetSpan() uint32 {
+	if x != nil && x.Span != nil {
+		return *x.Span
 	}
 	return 0
 }
@@ -3193,6 +3211,8 @@ type DrawFor struct {
 	// As in Draw.
 	Checks        uint64 `protobuf:"varint,4,opt,name=checks,proto3" json:"checks,omitempty"`
 	AllowedMs     int64  `protobuf:"varint,5,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
+	ToSection     uint32 `protobuf:"varint,6,opt,name=to_section,json=toSection,proto3" json:"to_section,omitempty"`
+	Twin          bool   `protobuf:"varint,7,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3260,6 +3280,20 @@ func (x *DrawFor) GetAllowedMs() int64 {
 		return x.AllowedMs
 	}
 	return 0
+}
+
+func (x *DrawFor) GetToSection() uint32 {
+	if x != nil {
+		return x.ToSection
+	}
+	return 0
+}
+
+func (x *DrawFor) GetTwin() bool {
+	if x != nil {
+		return x.Twin
+	}
+	return false
 }
 
 // Miss records that a running attempt is late. It runs on, and its job stops waiting for it.
@@ -4478,7 +4512,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"J\n" +
 	"\aAddHint\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
-	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\xd1\x02\n" +
+	"\x04hint\x18\x02 \x01(\v2\x11.twinstep.v1.HintR\x04hint\"\x89\x03\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -4493,7 +4527,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
 	"hint_every\x18\xec\x04 \x01(\x04R\thintEvery\x12$\n" +
 	"\rdeliver_early\x18\xed\x04 \x01(\bR\fdeliverEarly\x12\x1d\n" +
-	"\tovertakes\x18\x84\a \x01(\x04R\tovertakes\"!\n" +
+	"\tovertakes\x18\x84\a \x01(\x04R\tovertakes\x12\x13\n" +
+	"\x04cuts\x18\xd0\x0f \x01(\bR\x04cuts\x12\x18\n" +
+	"\x04span\x18\xd1\x0f \x01(\rH\x00R\x04span\x88\x01\x01B\a\n" +
+	"\x05_span\"!\n" +
 	"\x04Tick\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"n\n" +
 	"\tHoldDraws\x12\x18\n" +
@@ -4502,14 +4539,17 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bstand_in\x18\x03 \x01(\bR\astandIn\"N\n" +
 	"\x04Deal\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\tR\atickets\x12,\n" +
-	"\x04jobs\x18\x02 \x03(\v2\x18.twinstep.ledger.DrawForR\x04jobs\"\x82\x01\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x18.twinstep.ledger.DrawForR\x04jobs\"\xb5\x01\n" +
 	"\aDrawFor\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06checks\x18\x04 \x01(\x04R\x06checks\x12\x1d\n" +
 	"\n" +
-	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\"?\n" +
+	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x1d\n" +
+	"\n" +
+	"to_section\x18\x06 \x01(\rR\ttoSection\x12\x12\n" +
+	"\x04twin\x18\a \x01(\bR\x04twin\"?\n" +
 	"\x04Miss\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1d\n" +
 	"\n" +
@@ -4804,6 +4844,7 @@ func file_twinstep_ledger_commands_proto_init() {
 	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
 	file_twinstep_ledger_commands_proto_msgTypes[22].OneofWrappers = []any{}
 	file_twinstep_ledger_commands_proto_msgTypes[23].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

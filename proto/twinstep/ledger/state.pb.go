@@ -1419,7 +1419,12 @@ type Draw struct {
 	// still owes the job a root.
 	Lapsed bool `protobuf:"varint,7,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	// Every machine of the party was convicted before it started, so it owes nothing.
-	Excused       bool `protobuf:"varint,8,opt,name=excused,proto3" json:"excused,omitempty"`
+	Excused bool `protobuf:"varint,8,opt,name=excused,proto3" json:"excused,omitempty"`
+	// The sections that it earns credit for: from the first number, and up to the second, or through the end if that is zero.
+	FromSection uint32 `protobuf:"varint,2000,opt,name=from_section,json=fromSection,proto3" json:"from_section,omitempty"`
+	ToSection   uint32 `protobuf:"varint,2001,opt,name=to_section,json=toSection,proto3" json:"to_section,omitempty"`
+	// Its party is the twin, and owes the whole job whatever the range.
+	Twin          bool `protobuf:"varint,2002,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1506,6 +1511,27 @@ func (x *Draw) GetLapsed() bool {
 func (x *Draw) GetExcused() bool {
 	if x != nil {
 		return x.Excused
+	}
+	return false
+}
+
+func (x *Draw) GetFromSection() uint32 {
+	if x != nil {
+		return x.FromSection
+	}
+	return 0
+}
+
+func (x *Draw) GetToSection() uint32 {
+	if x != nil {
+		return x.ToSection
+	}
+	return 0
+}
+
+func (x *Draw) GetTwin() bool {
+	if x != nil {
+		return x.Twin
 	}
 	return false
 }
@@ -1646,8 +1672,14 @@ type Attempt struct {
 	LateOutline []byte `protobuf:"bytes,614,opt,name=late_outline,json=lateOutline,proto3" json:"late_outline,omitempty"`
 	// The referee has dismissed that objection.
 	LateRootRefuted bool `protobuf:"varint,615,opt,name=late_root_refuted,json=lateRootRefuted,proto3" json:"late_root_refuted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its hints are cuts.
+	Cuts bool `protobuf:"varint,2000,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// The prefix of its latest cut. Its root, and the prefix with which it is closed, must begin with that.
+	Logged *v1.Prefix `protobuf:"bytes,2001,opt,name=logged,proto3" json:"logged,omitempty"`
+	// Set if it takes only a range of the first attempt's sections.
+	Span          *Span `protobuf:"bytes,2002,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -2182,6 +2214,27 @@ func (x *Attempt) GetLateRootRefuted() bool {
 		return x.LateRootRefuted
 	}
 	return false
+}
+
+func (x *Attempt) GetCuts() bool {
+	if x != nil {
+		return x.Cuts
+	}
+	return false
+}
+
+func (x *Attempt) GetLogged() *v1.Prefix {
+	if x != nil {
+		return x.Logged
+	}
+	return nil
+}
+
+func (x *Attempt) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
 }
 
 type Worker struct {
@@ -3281,6 +3334,87 @@ func (x *Lab) GetMaxPriority() int32 {
 	return 0
 }
 
+// A Span is the part of a job that an attempt was drawn to take.
+type Span struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The prefix that it starts from and the snapshot at its end, unless it starts at step 0.
+	Start *v1.Finish `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// As in its Draw.
+	ToSection uint32 `protobuf:"varint,2,opt,name=to_section,json=toSection,proto3" json:"to_section,omitempty"`
+	// What it has come to: so many sections, or a root.
+	Signed []byte `protobuf:"bytes,3,opt,name=signed,proto3" json:"signed,omitempty"`
+	Root   []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	// The roots of its job that begin as it does, and that it does not bear out.
+	Against       [][]byte `protobuf:"bytes,5,rep,name=against,proto3" json:"against,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Span) GetStart() *v1.Finish {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Span) GetToSection() uint32 {
+	if x != nil {
+		return x.ToSection
+	}
+	return 0
+}
+
+func (x *Span) GetSigned() []byte {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *Span) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Span) GetAgainst() [][]byte {
+	if x != nil {
+		return x.Against
+	}
+	return nil
+}
+
 var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
@@ -3406,7 +3540,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bobstacle\x18\xcc\b \x01(\x0e2\x19.twinstep.ledger.ObstacleR\bobstacle\x12\x1b\n" +
 	"\x06leg_of\x18\xd8\x04 \x01(\rH\x00R\x05legOf\x88\x01\x01\x12\"\n" +
 	"\fawaits_start\x18\xd9\x04 \x01(\bR\vawaitsStartB\t\n" +
-	"\a_leg_ofJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\xcc\x03\x10\xcd\x03\"\xd4\x01\n" +
+	"\a_leg_ofJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\xcc\x03\x10\xcd\x03\"\xad\x02\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
 	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +
@@ -3416,7 +3550,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aexcused\x18\b \x01(\bR\aexcused\"\xdd\x13\n" +
+	"\aexcused\x18\b \x01(\bR\aexcused\x12\"\n" +
+	"\ffrom_section\x18\xd0\x0f \x01(\rR\vfromSection\x12\x1e\n" +
+	"\n" +
+	"to_section\x18\xd1\x0f \x01(\rR\ttoSection\x12\x13\n" +
+	"\x04twin\x18\xd2\x0f \x01(\bR\x04twin\"\xcc\x14\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3499,7 +3637,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tset_aside\x18\xe3\x04 \x01(\bR\bsetAside\x12\x1c\n" +
 	"\tlate_root\x18\xe4\x04 \x01(\fR\blateRoot\x12\"\n" +
 	"\flate_outline\x18\xe6\x04 \x01(\fR\vlateOutline\x12+\n" +
-	"\x11late_root_refuted\x18\xe7\x04 \x01(\bR\x0flateRootRefutedB\x0f\n" +
+	"\x11late_root_refuted\x18\xe7\x04 \x01(\bR\x0flateRootRefuted\x12\x13\n" +
+	"\x04cuts\x18\xd0\x0f \x01(\bR\x04cuts\x12,\n" +
+	"\x06logged\x18\xd1\x0f \x01(\v2\x13.twinstep.v1.PrefixR\x06logged\x12*\n" +
+	"\x04span\x18\xd2\x0f \x01(\v2\x15.twinstep.ledger.SpanR\x04spanB\x0f\n" +
 	"\r_stretch_drawJ\x04\b\x13\x10\x14J\x04\bC\x10DJ\x04\bD\x10EJ\x06\b\xe5\x04\x10\xe6\x04\"\xb3\t\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3611,7 +3752,14 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x03Lab\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12!\n" +
-	"\fmax_priority\x18\x03 \x01(\x05R\vmaxPriority*\xb5\x01\n" +
+	"\fmax_priority\x18\x03 \x01(\x05R\vmaxPriority\"\x96\x01\n" +
+	"\x04Span\x12)\n" +
+	"\x05start\x18\x01 \x01(\v2\x13.twinstep.v1.FinishR\x05start\x12\x1d\n" +
+	"\n" +
+	"to_section\x18\x02 \x01(\rR\ttoSection\x12\x16\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed\x12\x12\n" +
+	"\x04root\x18\x04 \x01(\fR\x04root\x12\x18\n" +
+	"\aagainst\x18\x05 \x03(\fR\aagainst*\xb5\x01\n" +
 	"\x06Replay\x12\x16\n" +
 	"\x12REPLAY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREPLAY_MARKED\x10\x01\x12\x13\n" +
@@ -3659,7 +3807,7 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Replay)(0),             // 0: twinstep.ledger.Replay
 	(Obstacle)(0),           // 1: twinstep.ledger.Obstacle
@@ -3684,82 +3832,87 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Moment)(nil),          // 20: twinstep.ledger.Moment
 	(*Milestone)(nil),       // 21: twinstep.ledger.Milestone
 	(*Lab)(nil),             // 22: twinstep.ledger.Lab
-	(*v1.BatchOptions)(nil), // 23: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 24: twinstep.v1.Program
-	(*v1.Spec)(nil),         // 25: twinstep.v1.Spec
-	(*v1.Odds)(nil),         // 26: twinstep.v1.Odds
-	(*v1.Dispute)(nil),      // 27: twinstep.v1.Dispute
-	(*v1.Hint)(nil),         // 28: twinstep.v1.Hint
-	(*v1.Result)(nil),       // 29: twinstep.v1.Result
-	(v1.Recall)(0),          // 30: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 31: twinstep.v1.Mount
-	(*v1.Leg)(nil),          // 32: twinstep.v1.Leg
-	(v1.AttemptState)(0),    // 33: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 34: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 35: twinstep.v1.Finding
-	(*v1.Evidence)(nil),     // 36: twinstep.v1.Evidence
-	(*v1.Content)(nil),      // 37: twinstep.v1.Content
-	(*v1.Steps)(nil),        // 38: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 39: twinstep.v1.VerdictKind
-	(*v1.Prefix)(nil),       // 40: twinstep.v1.Prefix
-	(*v1.Opened)(nil),       // 41: twinstep.v1.Opened
-	(v1.Hold)(0),            // 42: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 43: twinstep.v1.Admission
+	(*Span)(nil),            // 23: twinstep.ledger.Span
+	(*v1.BatchOptions)(nil), // 24: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 25: twinstep.v1.Program
+	(*v1.Spec)(nil),         // 26: twinstep.v1.Spec
+	(*v1.Odds)(nil),         // 27: twinstep.v1.Odds
+	(*v1.Dispute)(nil),      // 28: twinstep.v1.Dispute
+	(*v1.Hint)(nil),         // 29: twinstep.v1.Hint
+	(*v1.Result)(nil),       // 30: twinstep.v1.Result
+	(v1.Recall)(0),          // 31: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 32: twinstep.v1.Mount
+	(*v1.Leg)(nil),          // 33: twinstep.v1.Leg
+	(v1.AttemptState)(0),    // 34: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 35: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 36: twinstep.v1.Finding
+	(*v1.Evidence)(nil),     // 37: twinstep.v1.Evidence
+	(*v1.Content)(nil),      // 38: twinstep.v1.Content
+	(*v1.Steps)(nil),        // 39: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 40: twinstep.v1.VerdictKind
+	(*v1.Prefix)(nil),       // 41: twinstep.v1.Prefix
+	(*v1.Opened)(nil),       // 42: twinstep.v1.Opened
+	(v1.Hold)(0),            // 43: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 44: twinstep.v1.Admission
+	(*v1.Finish)(nil),       // 45: twinstep.v1.Finish
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	23, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	24, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	25, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
-	26, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	25, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	24, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	25, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	26, // 2: twinstep.ledger.Batch.shared:type_name -> twinstep.v1.Spec
+	27, // 3: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	26, // 4: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	9,  // 5: twinstep.ledger.Job.rules:type_name -> twinstep.ledger.Rules
 	12, // 6: twinstep.ledger.Job.earlier_attempts:type_name -> twinstep.ledger.Attempt
-	27, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
+	28, // 7: twinstep.ledger.Job.earlier_disputes:type_name -> twinstep.v1.Dispute
 	12, // 8: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	27, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	28, // 9: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
 	11, // 10: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	28, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
+	29, // 11: twinstep.ledger.Job.hints:type_name -> twinstep.v1.Hint
 	0,  // 12: twinstep.ledger.Job.replay:type_name -> twinstep.ledger.Replay
-	29, // 13: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	30, // 14: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	30, // 13: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	31, // 14: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
 	7,  // 15: twinstep.ledger.Job.since:type_name -> twinstep.ledger.Since
 	1,  // 16: twinstep.ledger.Job.obstacle:type_name -> twinstep.ledger.Obstacle
-	31, // 17: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	32, // 17: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
 	8,  // 18: twinstep.ledger.Job.leg_plan:type_name -> twinstep.ledger.LegPlan
 	2,  // 19: twinstep.ledger.Job.inputs:type_name -> twinstep.ledger.Inputs
-	32, // 20: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
+	33, // 20: twinstep.ledger.Job.restarted:type_name -> twinstep.v1.Leg
 	1,  // 21: twinstep.ledger.PendingRecall.obstacle:type_name -> twinstep.ledger.Obstacle
-	33, // 22: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	34, // 23: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	34, // 22: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	35, // 23: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
 	3,  // 24: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	35, // 25: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	34, // 26: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	36, // 27: twinstep.ledger.Attempt.signed:type_name -> twinstep.v1.Evidence
-	37, // 28: twinstep.ledger.Attempt.supplied:type_name -> twinstep.v1.Content
-	35, // 29: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
-	38, // 30: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	39, // 31: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	36, // 25: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	35, // 26: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	37, // 27: twinstep.ledger.Attempt.signed:type_name -> twinstep.v1.Evidence
+	38, // 28: twinstep.ledger.Attempt.supplied:type_name -> twinstep.v1.Content
+	36, // 29: twinstep.ledger.Attempt.delivered:type_name -> twinstep.v1.Finding
+	39, // 30: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	40, // 31: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	18, // 32: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
 	18, // 33: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
 	4,  // 34: twinstep.ledger.Attempt.output:type_name -> twinstep.ledger.Output
 	20, // 35: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	40, // 36: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
-	41, // 37: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
-	42, // 38: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	15, // 39: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
-	18, // 40: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
-	43, // 41: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	18, // 42: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	14, // 43: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
-	18, // 44: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	18, // 45: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	20, // 46: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	18, // 47: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	41, // 36: twinstep.ledger.Attempt.prefix:type_name -> twinstep.v1.Prefix
+	42, // 37: twinstep.ledger.Attempt.opened:type_name -> twinstep.v1.Opened
+	41, // 38: twinstep.ledger.Attempt.logged:type_name -> twinstep.v1.Prefix
+	23, // 39: twinstep.ledger.Attempt.span:type_name -> twinstep.ledger.Span
+	43, // 40: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	15, // 41: twinstep.ledger.Worker.watches:type_name -> twinstep.ledger.Watch
+	18, // 42: twinstep.ledger.Worker.searched:type_name -> twinstep.ledger.Voucher
+	44, // 43: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	18, // 44: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	14, // 45: twinstep.ledger.Worker.closed_runs:type_name -> twinstep.ledger.ClosedRun
+	18, // 46: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	18, // 47: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	20, // 48: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	18, // 49: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	45, // 50: twinstep.ledger.Span.start:type_name -> twinstep.v1.Finish
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -3778,7 +3931,7 @@ func file_twinstep_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

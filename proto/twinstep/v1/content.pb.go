@@ -610,7 +610,9 @@ type Task struct {
 	// Set for a trusted worker that is to take only the steps after another attempt's prefix.
 	Finish *Finish `protobuf:"bytes,5,opt,name=finish,proto3" json:"finish,omitempty"`
 	// Set if another machine of the worker's owner began this run. It is not signed.
-	Inherits      *Inheritance `protobuf:"bytes,6,opt,name=inherits,proto3" json:"inherits,omitempty"`
+	Inherits *Inheritance `protobuf:"bytes,6,opt,name=inherits,proto3" json:"inherits,omitempty"`
+	// Set for a span that is to be given back once it has signed so many sections. It is not signed.
+	Until         uint32 `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *Task) GetInherits() *Inheritance {
 		return x.Inherits
 	}
 	return nil
+}
+
+func (x *Task) GetUntil() uint32 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
 }
 
 // Prefix is a worker's signed word on the beginning of its trace.
@@ -1071,14 +1080,15 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x05asked\x18\xf0\x01 \x01(\fR\x05asked\"\\\n" +
 	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
-	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"\xda\x01\n" +
+	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"\xf0\x01\n" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12\x1a\n" +
 	"\bplatform\x18\x03 \x01(\tR\bplatform\x12\x12\n" +
 	"\x04jail\x18\x04 \x01(\rR\x04jail\x12+\n" +
 	"\x06finish\x18\x05 \x01(\v2\x13.twinstep.v1.FinishR\x06finish\x124\n" +
-	"\binherits\x18\x06 \x01(\v2\x18.twinstep.v1.InheritanceR\binherits\"@\n" +
+	"\binherits\x18\x06 \x01(\v2\x18.twinstep.v1.InheritanceR\binherits\x12\x14\n" +
+	"\x05until\x18\a \x01(\rR\x05until\"@\n" +
 	"\x06Prefix\x12\x18\n" +
 	"\aoutline\x18\x01 \x01(\fR\aoutline\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\":\n" +

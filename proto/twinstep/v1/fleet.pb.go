@@ -706,7 +706,9 @@ type Hint struct {
 	Step  uint64 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// A pack of the chunks that the state names, but for those of the job's inputs.
-	Chunks        *Content `protobuf:"bytes,3,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Chunks *Content `protobuf:"bytes,3,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// Set for a cut, in place of the state. Its chunks are then the snapshot at the end of this prefix.
+	Prefix        *Prefix `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *Hint) GetChunks() *Content {
 	return nil
 }
 
+func (x *Hint) GetPrefix() *Prefix {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
 // Hints are those that one attempt gives or gets.
 type Hints struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -769,7 +778,9 @@ type Hints struct {
 	// If it is to give any: about how many steps apart.
 	Every uint64 `protobuf:"varint,2,opt,name=every,proto3" json:"every,omitempty"`
 	// By rising step.
-	Given         []*Hint `protobuf:"bytes,3,rep,name=given,proto3" json:"given,omitempty"`
+	Given []*Hint `protobuf:"bytes,3,rep,name=given,proto3" json:"given,omitempty"`
+	// Those that it gives are to be cuts.
+	Cuts          bool `protobuf:"varint,4,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +834,13 @@ func (x *Hints) GetGiven() []*Hint {
 		return x.Given
 	}
 	return nil
+}
+
+func (x *Hints) GetCuts() bool {
+	if x != nil {
+		return x.Cuts
+	}
+	return false
 }
 
 // Probe is an admission test: a short run whose root the node knows.
@@ -1350,15 +1368,17 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
 	"in_program\x18\x03 \x01(\bR\tinProgram\x12+\n" +
-	"\x06prefix\x18\x04 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\"^\n" +
+	"\x06prefix\x18\x04 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\"\x8b\x01\n" +
 	"\x04Hint\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12,\n" +
-	"\x06chunks\x18\x03 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\"`\n" +
+	"\x06chunks\x18\x03 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\x12+\n" +
+	"\x06prefix\x18\x04 \x01(\v2\x13.twinstep.v1.PrefixR\x06prefix\"t\n" +
 	"\x05Hints\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x04R\x05every\x12'\n" +
-	"\x05given\x18\x03 \x03(\v2\x11.twinstep.v1.HintR\x05given\">\n" +
+	"\x05given\x18\x03 \x03(\v2\x11.twinstep.v1.HintR\x05given\x12\x12\n" +
+	"\x04cuts\x18\x04 \x01(\bR\x04cuts\">\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
@@ -1460,26 +1480,27 @@ var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	20, // 10: twinstep.v1.Progress.prefix:type_name -> twinstep.v1.Prefix
 	20, // 11: twinstep.v1.Failure.prefix:type_name -> twinstep.v1.Prefix
 	21, // 12: twinstep.v1.Hint.chunks:type_name -> twinstep.v1.Content
-	7,  // 13: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
-	19, // 14: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	22, // 15: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
-	8,  // 16: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
-	14, // 17: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
-	15, // 18: twinstep.v1.Orders.overtakes:type_name -> twinstep.v1.Orders.OvertakesEntry
-	23, // 19: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	9,  // 20: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	4,  // 21: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
-	13, // 22: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
-	13, // 23: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
-	0,  // 24: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 25: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 26: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	11, // 27: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	26, // [26:28] is the sub-list for method output_type
-	24, // [24:26] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 13: twinstep.v1.Hint.prefix:type_name -> twinstep.v1.Prefix
+	7,  // 14: twinstep.v1.Hints.given:type_name -> twinstep.v1.Hint
+	19, // 15: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	22, // 16: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	8,  // 17: twinstep.v1.Orders.hints:type_name -> twinstep.v1.Hints
+	14, // 18: twinstep.v1.Orders.stop_after:type_name -> twinstep.v1.Orders.StopAfterEntry
+	15, // 19: twinstep.v1.Orders.overtakes:type_name -> twinstep.v1.Orders.OvertakesEntry
+	23, // 20: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	9,  // 21: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	4,  // 22: twinstep.v1.Orders.stagings:type_name -> twinstep.v1.Staging
+	13, // 23: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	13, // 24: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 25: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 26: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 27: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	11, // 28: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	27, // [27:29] is the sub-list for method output_type
+	25, // [25:27] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }

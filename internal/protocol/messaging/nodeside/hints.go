@@ -18,7 +18,11 @@ func (d *Conversation) hearHints(l *ledger.Ledger, r *pb.Report) (heard []*ledge
 		if hint, last := hints.Given[0], d.hinted[h.Id]; hint.Step > last.step && last.count < game.MaxHintsGiven {
 			d.hinted[h.Id] = hinted{hint.Step, last.count + 1}
 			chunks := &pb.Content{Sha256: hint.Chunks.Sha256, Size: hint.Chunks.Size, Inline: hint.Chunks.Inline} // and no unknown field
-			heard = append(heard, &ledgerpb.AddHint{Attempt: h.Id, Hint: &pb.Hint{Step: hint.Step, State: hint.State, Chunks: chunks}})
+			kept := &pb.Hint{Step: hint.Step, State: hint.State, Chunks: chunks}
+			if p := hint.Prefix; p != nil {
+				kept.Prefix = &pb.Prefix{Outline: p.Outline, Signature: p.Signature}
+			}
+			heard = append(heard, &ledgerpb.AddHint{Attempt: h.Id, Hint: kept})
 		}
 	}
 	return heard

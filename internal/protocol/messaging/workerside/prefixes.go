@@ -3,6 +3,7 @@ package workerside
 import (
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -14,6 +15,9 @@ func (a *Planner) Signed(id ID, p *pb.Prefix) {
 	if t := a.doing(id); t != nil {
 		t.prefix, t.prefixNews = p, news{}
 		a.link.changed = a.link.changed || a.leaving.draining()
+		if until := int(t.task.Until); until > 0 && trace.Prefix(p.Outline).Sections() >= until {
+			a.handBack(t, "its span has ended")
+		}
 	}
 }
 

@@ -83,6 +83,9 @@ func (s *State) hearProgress(w *Worker, p *pb.Progress) (news bool) {
 		if a.Ran = max(a.Ran, s.SeenRunning(a)); a.Finishes != 0 { // the estimates are of whole runs
 			a.Ran += Scale(s.LongestRun(a.Job), SignedShare(a.Job, a.Job.Attempt(a.Finishes).PrefixEnd()))
 		}
+		if a.IsSpan { // its steps tell how far it is
+			a.Ran = min(a.Ran, s.Now-a.StartedAt)
+		}
 		a.Since, w.AdvancedAt = s.Now, s.Now
 		a.Timing.Trials[w.PartyName].advance(a.Ran)
 	}

@@ -95,6 +95,8 @@ func (w *Worker) AssumedSlowness() float64 {
 func (s *State) TimeLeft(w *Worker, a *Attempt) time.Duration {
 	run := w.RunOn(a.Timing, a.Job)
 	switch {
+	case a.IsSpan:
+		return max(Scale(run, SpanShare(a.Job, max(a.SpanFrom, a.Step), a.SpanTo))-(s.Now-a.Since), run/64)
 	case !a.Started:
 		return run
 	case !a.executable:

@@ -62,6 +62,9 @@ func (p *Pace) finish(a *Attempt, ran time.Duration) {
 
 // follow takes in the first of the runs that its worker has yet to commit.
 func (p *Pace) follow(a *Attempt) {
+	if a.IsSpan {
+		return
+	}
 	if run, known := a.Worker.claimedRun(a); known {
 		p.work.running = float64(run) / a.work / a.Turns()
 	}

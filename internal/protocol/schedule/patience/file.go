@@ -68,7 +68,7 @@ func (s *Supervisor) fileWants(job *estimate.Job) {
 	case !s.Hurried.Has(job):
 		job.Enter(estimate.ForReplay, nil, 0)
 	}
-	q, lacks := job.Queue, job.Wants.Runs() > 0
+	q, lacks := job.Queue, job.Wants.Runs() > 0 || s.DrawsEarly(job)
 	job.Let = job.Let && lacks && job.Yields
 	var l *estimate.Lane
 	switch {

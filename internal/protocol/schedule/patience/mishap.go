@@ -52,6 +52,7 @@ func (s *Supervisor) forecast(job *estimate.Job, forCheck bool) (running, after 
 		case a.Granted() && (a.Absent || owes && s.outOfPatience(job)), owes && !a.Granted() && !s.AwaitsHeir(job):
 			signedTo := max(a.SignedTo, a.PrefixTo)
 			after = max(after, s.timeToOpen(job, signedTo)+toFinish(signedTo))
+		case a.IsSpan:
 		case a.Granted():
 			running, voices = max(running, s.TimeLeft(a.Worker, a)), voices+1
 		case a.Stands && a.Worker.MayWork:
@@ -122,7 +123,7 @@ func (s *Supervisor) endsWithin(a *estimate.Attempt, wait time.Duration) bool {
 // hadMishap reports whether a job has left the usual course.
 func hadMishap(job *estimate.Job) bool {
 	return !job.Ended && (job.Disputed || slices.ContainsFunc(job.Attempts, func(a *estimate.Attempt) bool {
-		return a.Is(view.Late) || a.Is(view.Closed) && !a.Interchangeable || a.Granted() && (a.Absent || a.Contradicts) ||
+		return a.Is(view.Late) || a.Is(view.Closed) && !a.Interchangeable && !a.SpanPaid || a.Granted() && (a.Absent || a.Contradicts) ||
 			a.Committed && !a.Worker.MayWork || tooQuick(job, a)
 	}))
 }
@@ -154,6 +155,7 @@ func (s *Supervisor) CheckTroubled() {
 		}
 	}
 	s.Looks += len(s.Troubled.Entries)
+	s.checkCuts()
 	if s.Line.Many || !s.spareIsIdle {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
 	"github.com/twinstep/twinstep/internal/protocol/schedule/patience"
+	"github.com/twinstep/twinstep/internal/protocol/trial"
 	"github.com/twinstep/twinstep/internal/protocol/view"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -74,7 +75,7 @@ func (s *Scheduler) requestDraws(k *kin) {
 		}
 		s.rules = nil
 	})
-	for _, d := range append(c.sure.lists[:], c.quick, c.again, c.checks, c.starts, c.short.standIns, c.short.replays, c.short.online) {
+	for _, d := range append(slices.Concat(c.sure.lists[:], c.twins), c.quick, c.again, c.checks, c.starts, c.short.standIns, c.short.replays, c.short.online) {
 		for jobs := range slices.Chunk(d.GetJobs(), view.JobsPerEntry) {
 			s.Propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: &ledgerpb.HoldDraws{Ranking: d.Ranking, StandIn: d.StandIn, Jobs: jobs}}})
 		}
@@ -88,12 +89,13 @@ func (s *Scheduler) requestDraws(k *kin) {
 type drawing struct {
 	r                            *ranking
 	again, checks, starts, quick draws
+	twins                        []draws
 	sure                         sureDraws
 	short                        *shortfall
 }
 
 func (c *drawing) jobs() int {
-	return len(c.quick.GetJobs()) + c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + c.short.jobsForReferee() + len(c.short.online.Jobs)
+	return len(c.twins) + len(c.quick.GetJobs()) + c.sure.jobs + len(c.again.Jobs) + len(c.checks.Jobs) + len(c.starts.Jobs) + c.short.jobsForReferee() + len(c.short.online.Jobs)
 }
 
 // requestDrawFor adds a job to the command that suits it, if any does.
@@ -101,6 +103,9 @@ func (s *Scheduler) requestDrawFor(c *drawing, q *estimate.Queue, e estimate.Wai
 	r, job := c.r, e.Job
 	// A party that was wrong about this job goes last, but a new leader has yet to hear from the others.
 	if s.Now < patience.RollCall && slices.ContainsFunc(job.Attempts, func(a *estimate.Attempt) bool { return a.Judged }) {
+		return
+	}
+	if s.requestRanges(c, q, job) {
 		return
 	}
 	var candidates []*estimate.Attempt
@@ -168,7 +173,10 @@ func (s *Scheduler) requestDraw(c draws, q *estimate.Queue, r *ranking, job *est
 	if last.owing > patience.MaxAllowedWaitRuns*s.MeanRun/2 {
 		return true
 	}
-	c.Jobs = append(c.Jobs, s.drawFor(q, r, job, checked, last))
+	if checked != nil && checked.Granted() && last.wait > estimate.Scale(q.Run, trial.Wait) { // a later cut will do
+		return true
+	}
+	c.Jobs = append(c.Jobs, s.inRanges(job, s.drawFor(q, r, job, checked, last))...)
 	return true
 }
 

@@ -266,7 +266,7 @@ func (s *Scheduler) grantOwed(q *estimate.Queue, w *estimate.Worker, urgent bool
 	// Long runs go longest first, each to a machine that is quick enough for it. The night then ends on the short ones.
 	chooses := q.Outlook.End > 0 && !s.pressing(o)
 	for j, d := range o.Debts[:min(len(o.Debts), estimate.MaxSearch)] {
-		if !d.Owed || s.leavesOffered(d.Job, w) || d.Job.RecentAttempts >= view.MaxAttempts || i >= 0 && s.UsualRun(d.Job) <= s.UsualRun(o.Debts[i].Job) || !s.Fits(w, d.Job) ||
+		if !d.Owed || s.leavesOffered(d.Job, w) || d.Job.RecentAttempts >= view.MaxAttempts || i >= 0 && s.weightOf(d) <= s.weightOf(o.Debts[i]) || !s.Fits(w, d.Job) ||
 			s.poorPlace(w, d.Job, s.Now-s.At(d.SinceMs), len(s.Party(d.Party).Workers)) {
 			continue
 		}
@@ -288,7 +288,9 @@ func (s *Scheduler) grantDebt(o *estimate.Owed, i int, w *estimate.Worker, urgen
 	q, d := o.Queue, o.Debts[i]
 	o.Debts[i], o.Debts = o.Debts[0], o.Debts[1:]
 	q.Unfile(d.Drawn)
+	s.span = d
 	s.grant(q, d.Job, w, urgent || q.Urgent || len(d.Job.Draws) > 1, s.TimeUntil(d))
+	s.span = estimate.Debt{}
 }
 
 // start returns the batch's next job, if w can run it. One that w could not run even after its present runs is

@@ -99,6 +99,10 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	} else {
 		s.hurry(q, job, w, grant)
 	}
+	share := 1.0
+	if d := s.span; d.Drawn != nil && d.IsSpan {
+		grant.Span, share = new(uint32(slices.Index(job.Draws, d.Drawn))), d.Share()
+	}
 	q.Grants, q.GrantedSlots = q.Grants+1, q.GrantedSlots+w.Width(job)
 	if q.GrantedAt, w.GrantedAt, q.Run = s.Now, s.Now, s.UsualRun(job); t.Known() || t.Guessed() {
 		finish := estimate.Scale(patience.AllowedRun(t, job, w.AssumedSlowness()), w.Turns(job)) + s.waitOn(w, job)
@@ -119,7 +123,7 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	if w.Queued < w.Slots && !w.Suspect && !w.Trusted {
 		s.rush(q.Run) // a slot is idle until this is logged
 	}
-	run := w.RunOn(t, job)
+	run := estimate.Scale(w.RunOn(t, job), share)
 	if t.EndsUnforeseen(job) {
 		run = estimate.Lead
 	}

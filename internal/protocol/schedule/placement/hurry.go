@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/schedule/estimate"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trial"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -30,6 +31,8 @@ func (s *Scheduler) hurry(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	case job.Roots == 1:
 		first := job.Attempts[slices.IndexFunc(job.Attempts, estimate.IsCommitted)]
 		grant.DeliverEarly = (q.AllStarted() && s.Backlog(q) <= q.Run || s.Critical(job, estimate.RunsAfterMishap+1)) && first.Run >= estimate.Lead && first.Worker.Present
+	case len(job.Attempts) == 0 && grant.Overtakes == 0 && s.wantsCuts(q, job, w):
+		grant.HintEvery, grant.Cuts = max(trace.ExpectedSteps(job.Spec)/uint64(trial.Pieces), 1), true
 	case len(job.Attempts) == 0 && grant.Overtakes == 0 && s.wantsHints(q, job, w):
 		grant.HintEvery = max(trace.ExpectedSteps(job.Spec)/piecesPerRun, 1)
 	}

@@ -12,6 +12,7 @@ import (
 
 // A Scheduler is not safe for concurrent use.
 type Scheduler struct {
+	span estimate.Debt // the one that is being granted
 	patience.Supervisor
 
 	lived     time.Duration // since this leader took over, with its own pauses

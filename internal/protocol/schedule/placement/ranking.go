@@ -212,7 +212,7 @@ func (s *Scheduler) contendWith(q *estimate.Queue, r *ranking, p *estimate.Party
 	for i := range q.OwedBy(p.Name) {
 		run := free[0].run
 		if q.Outlook.End > 0 {
-			run = estimate.Scale(run, r.relative(q.Owed[p.Name].Debts[i].Job))
+			run = estimate.Scale(run, r.relative(q.Owed[p.Name].Debts[i].Job)*q.Owed[p.Name].Debts[i].Share())
 		}
 		free[0].finish = min(free[0].finish+run, estimate.Longest)
 		free.sink(0)
