@@ -114,9 +114,9 @@ func (p *path) parts(jobs int) (parts []*pb.JobPart) {
 	return parts
 }
 
-// explain says why a job is among the last. usual is the mean job, of so many.
-func explain(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, want game.Want, usual *path, jobs int, nowMs int64) *pb.LastJob {
-	legs := []*ledgerpb.Job{job}
+// explain says why a job is among the last.
+func explain(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, want game.Want, all *sums, nowMs int64) *pb.LastJob {
+	legs, usual, jobs := []*ledgerpb.Job{job}, &all.path, all.lives.n
 	if ledger.HasLegs(b.Options) {
 		legs = ledger.ReadLegs(r, job)
 	}
@@ -145,7 +145,10 @@ func explain(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, want game.Wa
 		}
 		last.Why = now + "; so far " + last.Why + after(r, legs)
 	case excess[worst] < allMs/4 || excess[worst] < 100:
-		last.Cause, last.Why = pb.JobCause_JOB_CAUSE_STARTED_LAST, "it started late in the batch, and nothing held it up"
+		last.Cause, last.Why = inRun, "nothing held it up, and it took about as long as the others"
+		if firstS := all.starts.reached(0, all.starts.n); firstS != nil && 1000*(last.StartedS-*firstS) > float64(max(allMs/4, 100)) {
+			last.Cause, last.Why = pb.JobCause_JOB_CAUSE_STARTED_LAST, "it started late in the batch, and nothing held it up"
+		}
 	case worst == inRun && times >= slowBy:
 		last.Cause = pb.JobCause_JOB_CAUSE_SLOW_MACHINE
 		last.Why = fmt.Sprintf("a slow machine: %s took %s, %.1f times as long as its partner", workerName(r, slow.Worker), Seconds(runMs(slow)/1000), times)

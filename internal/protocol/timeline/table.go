@@ -37,7 +37,7 @@ func Of(r ledger.Reader, b *ledgerpb.Batch, jobs *Jobs, nowMs int64, wantOf func
 	}
 	for _, last := range shown.first(lastJobs) {
 		id := ledger.JobID{Batch: b.Id, Index: last.index}
-		t.LastJobs = append(t.LastJobs, explain(r, b, ledger.ReadJob(r, id), wantOf(id), &s.path, s.lives.n, nowMs))
+		t.LastJobs = append(t.LastJobs, explain(r, b, ledger.ReadJob(r, id), wantOf(id), &s, nowMs))
 	}
 
 	sheet, ninetyS := merged(ledger.ReadSheets(r, b.Id), t.Ended), t.Seconds

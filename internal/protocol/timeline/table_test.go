@@ -234,3 +234,19 @@ func TestIdleSlotsWaitForWhatTheOpenJobsDo(t *testing.T) {
 	n.pass(9)
 	awaited(Amounts{forUploads: 1}, "2 jobs have been computed, and wait for their outputs to be uploaded")
 }
+
+func TestAJobThatStartedWithTheFirstIsNotSaidToHaveStartedLate(t *testing.T) {
+	n := newNight(t, 2)
+	n.pass(30)
+	first, second := n.grantIn(1, 0, n.a), n.grantIn(1, 1, n.b)
+	n.finish(first, 9, 9)
+	n.finish(second, 0, 9)
+	first, second = n.grantIn(1, 0, n.b), n.grantIn(1, 1, n.a)
+	n.finish(first, 9, 9)
+	n.finish(second, 0, 9)
+	n.answer(0)
+	last := n.timeline(new(Jobs)).LastJobs
+	if len(last) != 2 || slices.ContainsFunc(last, func(job *pb.LastJob) bool { return job.Cause != inRun || strings.Contains(job.Why, "late") }) {
+		t.Error(last)
+	}
+}

@@ -103,7 +103,7 @@ func (s *Source) Take(again int, pause func()) (u Update) {
 		pause()
 		before := s.latest[record]
 		if delete(s.latest, record); len(before.Unheard) > 0 && !s.jobs.has[record] {
-			if job := s.viewJob(record); !reflect.DeepEqual(job, before) {
+			if job := s.viewJob(record); !job.equals(*before) {
 				u.Jobs = append(u.Jobs, job)
 			}
 		}
@@ -157,4 +157,11 @@ func (s *Source) viewJob(record *ledgerpb.Job) *Job {
 		}
 	}
 	return job
+}
+
+// equals leaves only the small parts to reflection, which is slow.
+func (j Job) equals(other Job) bool {
+	same := slices.Equal(j.Attempts, other.Attempts) && slices.Equal(j.Draws, other.Draws)
+	j.Attempts, other.Attempts, j.Draws, other.Draws = nil, nil, nil, nil
+	return same && reflect.DeepEqual(j, other)
 }

@@ -79,3 +79,19 @@ func TestMachinesThatAreLostTogetherOrNowAndThenMakeNoCrashLoop(t *testing.T) {
 		}
 	}
 }
+
+// Its first machines die in runs that are too long for them. The later ones die as soon, but have time for many short runs.
+func TestAnOwnerWhoseMachinesAllLiveUnderAMinuteGetsShortRuns(t *testing.T) {
+	t.Parallel()
+	const life = 40 * time.Second
+	n := steadyFleet()
+	n.Submit(Batch{Name: "long", Jobs: 8, Run: 2 * life})
+	pod := crashLoop(n, "spot", life, func() bool { return true })
+	if n.Until(100*life, func() bool { return n.Took("long") != Forever }); !slices.Equal(n.Scheduler().CrashLoops(), []string{"spot"}) {
+		t.Fatalf("the crash loops are %q", n.Scheduler().CrashLoops())
+	}
+	n.Submit(Batch{Name: "short", Jobs: 200, Run: life / 10})
+	if n.Until(8*life, func() bool { return (*pod).Finished > 0 }); (*pod).Finished == 0 {
+		t.Error("its machines have made no run")
+	}
+}

@@ -32,7 +32,7 @@ const (
 	// A step in the checking translation takes as long as this many, unless the night's model has been measured. The leader allows for twice that.
 	usualCheckingTakes = 4
 	// As in package sandbox.
-	searchTime = 3 * time.Second
+	searchTime, runsPerSearch = 3 * time.Second, 3
 )
 
 // A bill is what an answer costs. Work is in time at speed 1.

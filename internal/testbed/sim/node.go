@@ -67,6 +67,7 @@ type nodeMemory struct {
 	plannedAt time.Duration
 	timing    map[*view.Job]bool
 
+	hasSearched bool
 	coreFreeAt []time.Duration // when each core will have done its checks
 
 	applyAlarm, relayAlarm, planAlarm, wavesAlarm alarm

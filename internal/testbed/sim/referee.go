@@ -62,7 +62,7 @@ func (n *node) judge(a nodeside.Answer, speed float64) (*pb.Finding, []time.Dura
 		if f = ledgertest.Defer(a.Ask, a.Answer, f); f.GetSigned() != nil {
 			cost.referee = 0
 		}
-		return f, []time.Duration{cost.referee}, err
+		return f, []time.Duration{cost.referee + n.searchOnce(a.Task.Spec, f)}, err
 	}
 	f := &pb.Finding{Part: a.Ask.Question.Part}
 	work := []time.Duration{time.Duration(f.Part.GetSize()) * workPerByte}
@@ -71,9 +71,19 @@ func (n *node) judge(a nodeside.Answer, speed float64) (*pb.Finding, []time.Dura
 		if err != nil {
 			return nil, nil, err
 		}
-		f.Heard, work = append(f.Heard, heard), append(work, cost.referee)
+		f.Heard, work = append(f.Heard, heard), append(work, cost.referee+n.searchOnce(side.Task.Spec, heard))
 	}
 	return f, work, nil
+}
+
+// searchOnce returns the work of the search for hidden state that comes before a node's first conviction. See package sandbox.
+func (n *node) searchOnce(spec *pb.Spec, f *pb.Finding) time.Duration {
+	kind := f.GetRuling().GetKind()
+	if n.hasSearched || !n.executables[string(spec.Input.Sha256)] || kind != pb.VerdictKind_VERDICT_KIND_WRONG_STEP && kind != pb.VerdictKind_VERDICT_KIND_RETAKE {
+		return 0
+	}
+	n.hasSearched = true
+	return min(runsPerSearch*n.RunTime(spec), time.Duration(float64(searchTime)*n.cores().Speed))
 }
 
 // cores returns what the node has for the referee's work.

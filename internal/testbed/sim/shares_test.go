@@ -85,6 +85,31 @@ func TestLabsShareTheFleetByTheirWeightsAlone(t *testing.T) {
 	}
 }
 
+// A lab that comes later must not start level with what the first was charged for its lengths, and then pay for the refund.
+func TestLengthsThatAreFarTooHighChangeNoLabsShare(t *testing.T) {
+	const second = time.Second
+	loads := map[labs.Lab]labLoad{"ice": {batches: 1, jobs: 100, run: 6 * second, declared: 10 * time.Minute}, "sea": {batches: 1, jobs: 300, run: 2 * second}}
+	for first, later := range map[labs.Lab]labs.Lab{"ice": "sea", "sea": "ice"} {
+		t.Run(string(first), func(t *testing.T) {
+			t.Parallel()
+			n := New(*seed)
+			n.weather.fair = true
+			n.AddTrusted(1)
+			n.AddMany(4, Machine{Slots: 2})
+			workOf := func(lab labs.Lab) time.Duration { work, _ := loads[lab].workOf(n, lab); return work }
+			loads[first].submit(n, string(first))
+			n.Until(time.Minute, func() bool { return workOf(first) > 0 })
+			n.Pass(2 * second)
+			loads[later].submit(n, string(later))
+			before := workOf(first)
+			n.Pass(180 * second)
+			if share := float64(workOf(later)) / float64(workOf(first)-before+workOf(later)); math.Abs(share-0.5) > 0.08 {
+				t.Errorf("%s had %.2f of the fleet", later, share)
+			}
+		})
+	}
+}
+
 func TestALabsPriorityOrdersItsOwnBatchesAndOvertakesNoOtherLab(t *testing.T) {
 	t.Parallel()
 	n := busyFleet()

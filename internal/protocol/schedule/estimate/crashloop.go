@@ -25,9 +25,29 @@ func (w *Worker) IsOnProbation() bool { return w.cameInLoop && !w.hasLasted() }
 type crashLoop struct {
 	tried []*Worker // oldest first. None has lasted.
 	// Dead is those of them that are gone, if that makes a crash loop.
-	Dead       []*Worker
-	wait       time.Duration // for the next
-	lastJoinAt time.Duration
+	Dead []*Worker
+	wait time.Duration // for the next
+	// Machines that die by the clock never outlive that wait, and yet may have time for a run. So one is tried now and then: a
+	// rest after the last try, or many rests unless the latest that waited has lived for longer than a run.
+	rest, triedAt time.Duration
+	waiter        *Worker
+	lastJoinAt    time.Duration
+}
+
+// life returns for how long a machine was there, and when that ended.
+func (w *Worker) life() (lasted, until time.Duration) {
+	until = max(w.LeftAt, w.HeardAt)
+	return until - w.joinedAt, until
+}
+
+func (s *State) isTimeToTry(o *Owner) bool {
+	rests := time.Duration(restsPerBlindTry)
+	if o.waiter != nil && !o.waiter.tried {
+		if lasted, _ := o.waiter.life(); lasted > Scale(s.TypicalRun, AboutAsFast) {
+			rests = 1
+		}
+	}
+	return (s.Now-o.triedAt)/rests > o.rest
 }
 
 func (s *State) noteJoining(w *Worker) {
@@ -37,13 +57,17 @@ func (s *State) noteJoining(w *Worker) {
 	}
 	s.weighCrashLoop(o)
 	if o.lastJoinAt = s.Now; len(o.Dead) > 0 && !w.tried {
-		w.cameInLoop, w.waitsUntil = true, s.Now+o.wait
+		if w.cameInLoop = true; s.isTimeToTry(o) {
+			o.triedAt = s.Now
+		} else {
+			w.waitsUntil, o.waiter = s.Now+o.wait, w
+		}
 	}
 }
 
 func (s *State) noteFirstGrant(w *Worker) {
 	if o := w.Owner; !w.tried && !w.Trusted && !w.hasLasted() {
-		o.tried = append(o.tried[max(len(o.tried)+1-newcomersJudged, 0):], w)
+		o.tried, o.triedAt = append(o.tried[max(len(o.tried)+1-newcomersJudged, 0):], w), s.Now
 	}
 	w.tried = true
 }
@@ -66,15 +90,16 @@ func (s *State) weighCrashLoop(o *Owner) {
 		if w.Present || s.Now < w.ExcusedUntil || w.joinedAt == 0 {
 			continue
 		}
-		at := max(w.LeftAt, w.HeardAt)
-		if o.Dead, longest = append(o.Dead, w), max(longest, at-w.joinedAt); w.joinedAt >= diedAt {
+		lasted, at := w.life()
+		if o.Dead, longest = append(o.Dead, w), max(longest, lasted); w.joinedAt >= diedAt {
 			inTurn, diedAt = inTurn+1, at
 		}
 	}
 	if longest < briefLife {
 		inTurn++
 	}
-	o.wait = min(2*longest, max(briefLife, s.MeanRun)<<max(inTurn-deathsInTurn, 0))
+	o.rest = max(briefLife, s.MeanRun) << max(inTurn-deathsInTurn, 0)
+	o.wait = min(2*longest, o.rest)
 	if inTurn < deathsInTurn || 2*len(o.Dead) <= len(o.tried) {
 		o.Dead = o.Dead[:0]
 	} else if s.Now-max(o.lastJoinAt, diedAt) > crashLoopLasts+o.wait {

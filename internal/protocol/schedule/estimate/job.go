@@ -75,7 +75,6 @@ type Attempt struct {
 	// When it was granted or asked its question, and when it last advanced.
 	Began, Since time.Duration
 	queuedFor    time.Duration // the most that it can have waited for a slot
-	expectedCost time.Duration // in slot time, when it was granted
 	Left         time.Duration // of its run, at the last refresh
 	Congestion   time.Duration // the most that it has been allowed for a slow fleet
 	HeldUpSince  time.Duration
@@ -88,6 +87,8 @@ type Attempt struct {
 	Absent         bool          // its worker has been away for longer than it takes to dial again
 	restarts       int           // how often its step has gone down
 	Download       Download
+	advance        advance // if its lab has been charged one
+	estimatedCost  float64 // in slot time, when it was granted
 	aside
 	// Up to which state the rules were asked whether it differs from the root that it checks, and whether it has checked enough.
 	ComparedTo, WeighedTo      uint64

@@ -17,14 +17,32 @@ import (
 type Lab struct {
 	Name   labs.Lab
 	Weight float64
-	// Service is the slot time of its first runs over its weight, on a clock that all labs share.
-	Service float64
-	virtual time.Duration // the clock by which its batches share that
+	// Service is the slot time of its first runs over its weight, on a clock that all labs share. Runs under way count by their estimates.
+	// Those rest on the lab's own word, so the others are put level only with what it has used: the same, without the time that is yet to pass.
+	Service, used float64
+	ended         float64 // the part of both that is for runs that are over
+	underWay      advance
+	virtual       time.Duration // the clock by which its batches share that
 
 	// From the last line-up: the priorities of its running batches, and whether they had jobs to start.
 	TopPriority, LowPriority   int32
 	isListed, hasJobs, hadJobs bool
 }
+
+// An advance is the sum of some first runs that are under way.
+type advance struct {
+	slots           int
+	expected, began float64 // each times its slots
+}
+
+func (sum *advance) add(a advance, sign int) {
+	sum.slots, sum.expected, sum.began = sum.slots+sign*a.slots, sum.expected+float64(sign)*a.expected, sum.began+float64(sign)*a.began
+	if sum.slots == 0 { // or rounding errors would pile up
+		*sum = advance{}
+	}
+}
+
+func (a advance) elapsed(now time.Duration) float64 { return float64(a.slots)*float64(now) - a.began }
 
 // shares are what the labs have in common.
 type shares struct {
@@ -39,7 +57,7 @@ type shares struct {
 func (s *State) labOf(batch string) *Lab {
 	name := labs.Of(batch)
 	if s.Labs.byName[name] == nil {
-		s.Labs.byName[name] = &Lab{Name: name, Weight: 1, Service: s.Labs.virtual}
+		s.Labs.byName[name] = &Lab{Name: name, Weight: 1, Service: s.Labs.virtual, used: s.Labs.virtual, ended: s.Labs.virtual}
 	}
 	return s.Labs.byName[name]
 }
@@ -66,11 +84,13 @@ func (s *State) LineUpLabs(queues []*Queue) {
 	}
 	least, most := math.Inf(1), all.virtual
 	for _, lab := range all.Live {
-		if lab.Service = max(lab.Service, all.floor); !lab.hadJobs { // it saves up no credit while it has nothing to start
-			lab.Service = max(lab.Service, all.virtual)
+		elapsed := min(lab.underWay.expected, lab.underWay.elapsed(s.Now)) / lab.Weight
+		if lab.ended = max(lab.ended, all.floor-elapsed); !lab.hadJobs { // it saves up no credit while it has nothing to start
+			lab.ended = max(lab.ended, all.virtual-elapsed)
 		}
-		if lab.hadJobs, most = false, max(most, lab.Service); lab.hasJobs {
-			least = min(least, lab.Service)
+		lab.Service, lab.used = lab.ended+lab.underWay.expected/lab.Weight, lab.ended+elapsed
+		if lab.hadJobs, most = false, max(most, lab.used); lab.hasJobs {
+			least = min(least, lab.used)
 		}
 	}
 	all.virtual = max(all.virtual, min(least, most))
@@ -103,17 +123,43 @@ func (s *State) Charge(q *Queue, job *Job, overtakes bool) {
 		return
 	}
 	if !overtakes { // so the labs that are behind it have passed this place over
-		s.Labs.floor = max(s.Labs.floor, lab.Service-s.wave(wavesOfCredit*s.MeanRun))
+		s.Labs.floor = max(s.Labs.floor, lab.used-s.wave(wavesOfCredit*s.MeanRun))
 	}
-	lab.Service += float64(cost) / lab.Weight
+	lab.Service += float64(cost) * q.charges.scale() / lab.Weight // until the next line-up, which has the run itself
 }
 
-// chargeInFull follows the commitment of a job's first run. A lab gains nothing for long by a length that is far too short.
-func (s *State) chargeInFull(a *Attempt) {
-	if a == a.Job.Attempts[0] && !a.Trusted && a.Id >= s.firstGrant {
-		ran := min(a.Run, s.Now-a.Began)
-		a.Job.Queue.Lab.Service += (float64(ran)*float64(a.Worker.Width(a.Job)) - float64(a.expectedCost)) / a.Job.Queue.Lab.Weight
+// charges compares what a batch's first runs have taken with their estimates, which stay high if the lab's lengths are.
+type charges struct{ taken, estimated float64 }
+
+func (c charges) scale() float64 {
+	if c.estimated == 0 {
+		return 1
 	}
+	return c.taken / c.estimated
+}
+
+// chargeInAdvance is for an attempt that has just been seen.
+func (s *State) chargeInAdvance(a *Attempt) {
+	if q, slots := a.Job.Queue, a.Worker.Width(a.Job); a == a.Job.Attempts[0] && !a.Trusted && a.Id >= s.firstGrant {
+		a.estimatedCost = float64(a.Timing.Run(a.Job)) * Cores(a.Job)
+		a.advance = advance{slots, a.estimatedCost * q.charges.scale(), float64(slots) * float64(s.Now)}
+		q.Lab.underWay.add(a.advance, 1)
+	}
+}
+
+// chargeInFull puts the true cost in the place of that, once the run is over. A lost one costs what it had used.
+func (s *State) chargeInFull(a *Attempt) {
+	if a.advance.slots == 0 || a.Held && a.Granted() {
+		return
+	}
+	q, cost := a.Job.Queue, min(a.advance.expected, a.advance.elapsed(s.Now))
+	if a.Committed {
+		cost = min(float64(a.Run)*float64(a.advance.slots), a.advance.elapsed(s.Now))
+		q.charges = charges{q.charges.taken*paceMemory + cost, q.charges.estimated*paceMemory + a.estimatedCost}
+	}
+	q.Lab.ended += cost / q.Lab.Weight
+	q.Lab.underWay.add(a.advance, -1)
+	a.advance = advance{}
 }
 
 // CompareLabs orders two batches as far as their labs decide it.

@@ -39,8 +39,11 @@ func (s *State) CouldOvertake(q *Queue) bool {
 		s.Timing(job)
 	}
 	t := q.Timings[0]
-	return (t.Known() || t.Guessed() || t.Job.RunMs > 0) && (s.OutranksSome(q) || s.span(q)*lengthPerSpan <= s.LongestUnderWay)
+	return (t.Known() || t.Guessed() || t.Job.RunMs > 0) && (s.OutranksSome(q) || s.IsSmall(q))
 }
+
+// IsSmall reports whether a batch that has a timing is so beside any run.
+func (s *State) IsSmall(q *Queue) bool { return s.span(q)*lengthPerSpan <= s.LongestUnderWay }
 
 // A Way is a run that another could overtake.
 type Way struct {
@@ -53,7 +56,7 @@ type Way struct {
 // WayFor returns the run on w that had best make way for a job. It reports false if none may, or none has to.
 func (s *State) WayFor(w *Worker, job *Job) (best Way, found bool) {
 	q, run := job.Queue, w.RunOn(s.Timing(job), job)
-	if !q.MayOvertake {
+	if !q.MayOvertake || w.OvertakenIn == s.Plans && X("noaware") == 0 { // its queue does not show that yet
 		return best, false
 	}
 	var least time.Duration

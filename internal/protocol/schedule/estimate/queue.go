@@ -19,6 +19,7 @@ type Queue struct {
 	BornAt   time.Duration // on a clock that counts the leader's own pauses too
 	OpenedAt time.Duration
 	Service  time.Duration // its place in its lab's fair queueing
+	charges  charges
 
 	// The time of its latest grant, and the typical run time of that job.
 	GrantedAt, Run time.Duration

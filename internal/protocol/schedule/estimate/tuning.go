@@ -117,6 +117,8 @@ const (
 	newcomersJudged = 8
 	// So many deaths in turn make one, or one fewer if the lives were this brief.
 	deathsInTurn, briefLife = 3, time.Minute
+	// Machines that all die before a run would end are tried this many times as seldom as those that live longer.
+	restsPerBlindTry = 16
 	// It is forgotten this long after the last machine came.
 	crashLoopLasts = time.Hour
 )

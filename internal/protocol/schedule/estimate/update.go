@@ -133,7 +133,7 @@ func (s *State) updateAttempt(a *Attempt) {
 	if s.MarkStale(w); !a.held {
 		a.held, a.Timing, a.Began, a.Since, a.queuedFor, a.settled = true, s.Timing(a.Job), s.Now, s.Now, 2*Lead, a.FoundWrong()
 		s.noteFirstGrant(w)
-		a.expectedCost = Scale(a.Timing.Run(a.Job), Cores(a.Job))
+		s.chargeInAdvance(a)
 		a.Download.Staged = a.Id >= s.firstGrant && slices.Contains(w.Capacity.GetStaged(), a.Job.Batch)
 		if a.Id < s.firstGrant && a.Granted() {
 			a.Began = s.At(a.SinceMs)
@@ -141,8 +141,8 @@ func (s *State) updateAttempt(a *Attempt) {
 		at, _ := w.placeOf(a.Id)
 		w.Attempts = slices.Insert(w.Attempts, at, a)
 	}
+	s.chargeInFull(a)
 	if a.WeighedTo = 0; a.Committed && !a.timed {
-		s.chargeInFull(a)
 		if a.timed, w.finished, w.AdvancedAt = true, true, s.Now; !a.Failed && a.Finishes == 0 {
 			p := w.Pace(a.Timing)
 			if a.executable && !a.Inherits {

@@ -59,12 +59,16 @@ func (s *Scheduler) requestDraws(k *kin) {
 	if s.spreads(q) { // each check then takes several slots
 		most = max(1, most/piecesPerRun)
 	}
+	if estimate.X("one") > 0 && q.Outlook.End > 0 { most = 1 }
 	dealt := s.deal(q, r)
 	tries := most + estimate.MaxSearch + len(dealt)
 	s.Ledger.Ask(func(rules *view.Rules) {
 		s.rules = rules
 		for _, q := range k.queues {
 			c.short.counted = false
+			if estimate.X("one") > 0 && q.Outlook.End > 0 && q == r.job.Queue {
+				s.requestDrawFor(c, q, q.Undrawn.Entries[r.job.Places[estimate.ForRun].At]); continue
+			}
 			for i := 0; i < len(q.Undrawn.Entries) && tries > 0 && c.jobs() < min(most, patience.MaxCommands); i, tries = i+1, tries-1 {
 				s.Looks++
 				if e := q.Undrawn.ShuffleTo(s.Rand, i); r.holdsFor(e.Job) && !slices.Contains(dealt, e.Job) {
@@ -166,6 +170,9 @@ func (s *Scheduler) requestDraw(c draws, q *estimate.Queue, r *ranking, job *est
 		last = c.lastSure
 	}
 	if last.owing > patience.MaxAllowedWaitRuns*s.MeanRun/2 {
+		return true
+	}
+	if k := estimate.X("defer"); k > 0 && checked != nil && name != "" && q.Outlook.End > 0 && q.MayStart() && s.Now+estimate.Scale(last.endOf(r.relative(job)), k) > q.Outlook.End {
 		return true
 	}
 	c.Jobs = append(c.Jobs, s.drawFor(q, r, job, checked, last))

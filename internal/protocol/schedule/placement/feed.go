@@ -26,9 +26,11 @@ func (s *Scheduler) feed(queues []*estimate.Queue) {
 		}
 		rounds = slices.Insert(rounds, 0, quick(1/estimate.AboutAsFast), quick(estimate.AboutAsFast))
 	}
+	s.overtake(queues, true)
 	for i, due := range rounds {
 		if i == len(rounds)-1 { // to wait behind a run is the worst place
-			s.overtake(queues)
+			s.overtake(queues, false)
+			s.overtakeWithReplays()
 		}
 		for n := len(s.hungry); n > 0; {
 			n = s.turn(queues, n, due)
@@ -177,7 +179,7 @@ func (s *Scheduler) grantFrom(q *estimate.Queue, w *estimate.Worker) bool {
 }
 
 func (s *Scheduler) grantNext(q *estimate.Queue, w *estimate.Worker) bool {
-	if o := q.Owed[w.PartyName]; s.startsFirst(q) && !(o != nil && len(o.Debts) > 0 && s.IsBehind(o.Debts[0].Job)) {
+	if o := q.Owed[w.PartyName]; s.startsFirst(q) && !(o != nil && len(o.Debts) > 0 && (s.IsBehind(o.Debts[0].Job) || s.xDebt(q, w, o))) {
 		return s.grantFirst(q, w) || s.grantOwed(q, w, false)
 	}
 	return s.grantOwed(q, w, false) || s.grantFirst(q, w)
@@ -377,4 +379,16 @@ func timeouts(job *estimate.Job, among func(*estimate.Attempt) bool) (count int)
 		}
 	}
 	return count
+}
+
+func (s *Scheduler) xDebt(q *estimate.Queue, w *estimate.Worker, o *estimate.Owed) bool {
+	if q.Outlook.End == 0 || s.mayDeal(q) { return false }
+	if x := estimate.X("slowfirst"); x > 0 && w.Slowness > x { return true }
+	if k := estimate.X("debtfirst"); k > 0 {
+		r := s.ranked(q, o.Debts[0].Job)
+		if c := r.byParty[w.PartyName]; c != nil && s.next(q) != nil {
+			return s.Now+estimate.Scale(c.endOf(r.relative(s.next(q))), k) > q.Outlook.End
+		}
+	}
+	return false
 }

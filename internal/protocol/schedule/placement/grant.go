@@ -44,7 +44,7 @@ func (s *Scheduler) inTime(w *estimate.Worker, job *estimate.Job, backlog time.D
 	if q := job.LiveQueue(); q != nil && q.Outlook.End > 0 { // a long job may have less time to spare than the others
 		backlog = min(backlog, q.Outlook.End-s.Now-estimate.Scale(run, float64(2-min(job.Roots, 1))))
 	}
-	return estimate.Scale(s.prospect(w, job)-estimate.Scale(run, estimate.AboutAsFast), estimate.DeadlineFactor) <= max(backlog, 0)+s.Timeouts.Delay()
+	return estimate.Scale(s.prospect(w, job)-estimate.Scale(run, estimate.AboutAsFast), estimate.DeadlineFactor+estimate.X([]string{"firstin", "checkin"}[min(job.Roots, 1)])) <= max(backlog, 0)+s.Timeouts.Delay()
 }
 
 // take removes and returns a job of a lane that w can run now, or nil.
@@ -109,6 +109,8 @@ func (s *Scheduler) grant(q *estimate.Queue, job *estimate.Job, w *estimate.Work
 	if job.Open {
 		s.Refile(job)
 	}
+	if grant.Overtakes != 0 && w.Slots == 1 {
+ w.OvertakenIn = s.Plans }
 	s.MarkStale(w)
 	s.Stir(w.Party)
 	if s.noteTrial(w, job); len(job.Attempts) == 0 {

@@ -249,5 +249,6 @@ func (s *Scheduler) startsFirst(q *estimate.Queue) bool {
 		jobs *= float64(o.MeanRun) / float64(o.LastRun)
 	}
 	perSlot := max(lastJobsPerSlot, float64(lastJobsLast)/float64(max(q.Run, 2*estimate.BriefRun)))
+	if x := estimate.X("perslot"); x > 0 { perSlot = x }
 	return s.mayDeal(q) || jobs <= perSlot*float64(s.Places(q)) && !q.Batch.BothAtOnce
 }

@@ -224,6 +224,7 @@ func (s *Scheduler) contendWith(q *estimate.Queue, r *ranking, p *estimate.Party
 		c.free = slices.Clone(free)
 	}
 	c.finish += s.timeLostToSharing(q, c.run, runs, len(free), widest)
+	if q.Outlook.End > 0 { c.finish += estimate.Scale(c.run, estimate.X("quick")) }
 	lapsed := p.Lapsed
 	c.finish += estimate.Scale(s.UsualAllowance(r.job, c.quickest), lapsed/(lapsed+float64(max(p.Weight, 1))))
 	// Volunteers can leave their debts behind with their names, so their whole party waits for the trusted workers.

@@ -74,6 +74,8 @@ const (
 	keptForRuns = 2
 	// A party that would have to set a run aside ranks this part of a run later than an idle one.
 	runPerOvertaking = 8
+	// A small batch of so few jobs chooses its workers.
+	mostJobsToChoose = estimate.MaxSearch / 4
 )
 
 // Offers.
