@@ -49,8 +49,8 @@ func executableBill(spec *pb.Spec, ask *pb.Ask, run time.Duration, speed float64
 	step := run / time.Duration(labExecutable.Steps)
 	stretch := step * time.Duration(middle.Len())
 	// On average the last checkpoint is half as far back as it can be.
-	longestReplay := trace.ReplayTime(labExecutable, referee.Section(middle), time.Duration(float64(run)/speed))
-	replay := time.Duration(float64(longestReplay)*speed/2) + stretch
+	furthestBack := max(run/trace.MaxCheckpoints, time.Duration(float64(trace.CheckpointGap(uint64(stateBytes+leastStateBytes)))*speed))
+	replay := min(furthestBack, run)/2 + stretch
 	if program.KindOf(spec) == program.Executable { // the question is then a real one
 		layout, _ := trace.LayoutOf(spec)
 		states := layout.Stretch(ask.Question.FirstState)
