@@ -193,7 +193,7 @@ func TestTargets(t *testing.T) {
 		{"lab", func(n *Night) { labsNight(n, false) }, 1.07, math.Inf(1)},
 		{"lab-replaced", func(n *Night) { labsNight(n, true) }, 1.12, math.Inf(1)},
 		{"large", func(n *Night) { largeNight(n, false) }, 1.35, 0.015},
-		{"large-attacked", func(n *Night) { largeNight(n, true) }, math.Inf(1), 0.06},
+		{"large-attacked", func(n *Night) { largeNight(n, true) }, 1.75, 0.06},
 		{"large-in-8GB", func(n *Night) { n.Memory = Memory{PerSlot: 8000 * megabyte, Outgrow: 0.05}; largeNight(n, false) }, 1.35, 0.015},
 	} {
 		t.Run(c.name, func(t *testing.T) {
