@@ -49,3 +49,32 @@ the ledger would have to keep jobs that have not started as the blocks in which 
 | Start jobs before all are logged. | Not built. A batch with a bad job would no longer be refused whole. |
 | Log a few jobs first, so that the admission overlaps the checks. | Not built. It would save about 0.4 s, but workers would see an input of a batch that may yet be refused. |
 | Find jobs with the same input only among neighbours. | Not built. It would spare a map, and ask a slow program about the same few inputs again and again. |
+
+## Fetching the program during the submission
+
+**This gained nothing, and should be taken out.** It is on main because the measurement came after the release's code was fixed. eebca11d reverts it.
+
+On 1,000 workers, the median machine had its first job 1.2 s after the batch was logged, and `timeline` called that the admission test. The nodes' counters showed that it was mostly the program: 767 kB for each worker is 260 MB from each node, which took 0.6 s or more.
+A worker then needs 0.15 to 0.2 s to start a process and load it. The test itself takes 3 ms.
+
+So a node that takes 1,000 jobs or more tells all nodes the first job's program, and idle workers fetch and load it (84ac22f7). They get nothing of the jobs, so a submission is still all or nothing.
+An independent attempt to break it, by reading, found no broken promise. It noted that up to four programs may be loaded at once on an idle worker, with no memory counted for them.
+
+| `calm`, in seconds from `submit` ([the runs](runs/the-night-with-an-early-program.md)) | the batch is logged | the median machine has a job | the mean core is idle at the start |
+| --- | --- | --- | --- |
+| no early fetch (a0b6ae58) | 1.4, 1.6 | 2.7, 2.7 | 2.5, 2.7 |
+| all nodes send at once (84ac22f7), on other hosts, which were slower | 2.3 | 2.6 | 2.3 |
+| the node that has the batch sends only after its checks (51e0d29e), on the first row's hosts | 2.8, 2.1, 2.7 | 3.1, 2.5, 3.1 | 3.0, 2.5, 3.0 |
+
+From the last entry to the median machine's job now takes 0.3 s, where it took 1.2. But the submission takes longer by as much, or more.
+We had guessed that the nodes' cores and links were idle during it. The node that has the batch has neither to spare. When it sent at once, its cores were full, and the checks ended at about 1.4 s.
+When it sent afterwards, its entries crossed the link beside 340 downloads, and the log all but stood still until those had ended. We had seen that risk, and took it without a measurement. On one machine there is no link to fill, so every trial there showed only the gain.
+
+| option | |
+| --- | --- |
+| Compress a program for workers. | Not built, and the next to try. `gzip` makes 333 kB of 767, which would save about 0.35 s, and more on thin links. |
+| Leave out the workers of the node that has the batch. | Not built. Two thirds of the fleet could start 0.9 s sooner, unless the leader's full link holds up the log in the same way. |
+| Send a program to all workers when it is added. | Not built. It would only move the cost out of the timed night, and volunteers would fetch programs that nobody runs. |
+| Restore a process's kernel only after a system call. | Not built. It is a third of the time for the sizes, which keep five or six of a node's eight cores busy for 0.6 to 1 s. |
+
+The last check of a download now lists a large batch in six parts at once (994784de), since a node took over 0.4 s on one core to list 40,000 jobs. That shows no clear gain either: the download took 0.7 to 2.5 s, against 0.8 and 1.2.
