@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -12,14 +13,17 @@ func (l *loss) joinWithIdleSlots(name, misbehave string) *local.Process {
 	return l.add(local.Worker{Name: name, Owner: name, Slots: 4, Misbehave: misbehave})
 }
 
+// neverLate adds a quarter of this timeout to deadlines. A checker is rightly started beside a first run that is late, and then gets no hints.
+func neverLate(c *config.Config) { c.ProgressTimeoutMs = 4 * local.LongestWait.Milliseconds() }
+
 func (l *loss) wantPiecesJoined(w *local.Process) {
 	if log := w.Log(1 << 20); !strings.Contains(log, "joined a piece") || strings.Contains(log, "giving an attempt back") {
-		l.t.Errorf("want pieces joined, and nothing given back:\n%s", log)
+		l.t.Errorf("want pieces joined, and nothing given back:\n%s\n%s", log, l.twinstep("job", "night", "run"))
 	}
 }
 
 func TestACheckerWithIdleSlotsJoinsPiecesToTheNativeOutput(t *testing.T) {
-	l := newLoss(t, 3, true)
+	l := newLoss(t, 3, true, neverLate)
 	l.replays(false)
 	first := l.joinWithIdleSlots("north", "")
 	l.begin()
@@ -33,7 +37,7 @@ func TestACheckerWithIdleSlotsJoinsPiecesToTheNativeOutput(t *testing.T) {
 
 func TestALiarThatGivesHintsIsConvictedAtItsStep(t *testing.T) {
 	const step = 200
-	l := newLoss(t, 1, true)
+	l := newLoss(t, 1, true, neverLate)
 	l.replays(false)
 	liar := l.joinWithIdleSlots("north", "lie:step=200")
 	l.begin()
