@@ -19,6 +19,7 @@ CI's hosts are two or three times slower than ours, and steal time in bursts. A 
 | The revoked worker after a lost majority | It is refused and exits, which the wait took for a crash. The test now waits for that exit, so it also sees the node decide. |
 | The worker that had notice | Its restart had to take under about 3 s. Its cluster now has long timeouts, as have those of the real programs. |
 | `native` | A slow node sets an admission test of one step, and the drifter first differed in step 3. With the next seed it differs in step 1. |
+| The tests of hints | The next whole gate found this one. A first run that is late gets its checker beside it, with no hints. We made it fail by pausing that worker. To let the checker join later did not help, since the late worker then got a second attempt itself. Their deadlines are now far. |
 | Two tests of an absent liar | `Enrolled` waited for a worker that the test had killed. That passed only while the leader had not noticed. We confirmed one such hang under load, and two more looked the same. |
 
 ## One limit for all went too far
