@@ -31,9 +31,11 @@ const maxKeptBytes = 16 << 20
 // call has a child do one operation on a job. Every operation gives at least one result.
 // Each instance of a program starts afresh, so one child can serve job after job.
 func (b *remote) call(ctx context.Context, op kind, job trace.Job, s services, more ...[]byte) (results [][]byte, err error) {
-	c, err := b.child(ctx)
-	if err != nil {
-		return nil, err
+	c := b.sandbox.idle.take(b)
+	if c == nil {
+		if c, err = b.spawn(ctx); err != nil {
+			return nil, err
+		}
 	}
 	s.disk, s.stateBytes, s.lease = job.Disk, job.Task.GetSpec().GetStateBytes(), leaseOf(ctx)
 	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, s.describeTrace(), number(uint64(job.Cores)), number(s.lease.Bytes)}, more...), &s)
@@ -50,21 +52,14 @@ func (b *remote) call(ctx context.Context, op kind, job trace.Job, s services, m
 
 // load returns an error unless the code is a whole program.
 func (b *remote) load(ctx context.Context) error {
-	c, err := b.child(ctx)
+	c, err := b.spawn(ctx)
 	if err == nil {
 		b.sandbox.idle.put(b, c)
 	}
 	return err
 }
 
-// child returns one that has loaded the build. It is new unless one is idle.
-func (b *remote) child(ctx context.Context) (*child, error) {
-	if c := b.sandbox.idle.take(b); c != nil {
-		return c, nil
-	}
-	return b.spawn(ctx)
-}
-
+// spawn returns a new child that has loaded the build.
 func (b *remote) spawn(ctx context.Context) (*child, error) {
 	header, err := json.Marshal(b.limits)
 	if err != nil {

@@ -141,15 +141,6 @@ func (h *Sandbox) Open(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (R
 	return g, nil
 }
 
-// Warm has a child wait with a job's program loaded, so that the next operation starts sooner. Any error is left for that to find.
-func (h *Sandbox) Warm(ctx context.Context, spec *pb.Spec, load func(*pb.Content) ([]byte, error)) {
-	if g, err := h.guest(spec, load); err == nil {
-		if b, err := g.buildFor(&pb.Task{Spec: spec}); err == nil {
-			_ = b.load(ctx)
-		}
-	}
-}
-
 func (h *Sandbox) noBuild(builds []string) error {
 	return fmt.Errorf("%w: it needs %s, and this machine has no jail: %v", ErrNoBuild, strings.Join(builds, " or "), h.cfg.NoJail())
 }

@@ -49,9 +49,6 @@ func (w *worker) stage(ctx context.Context, a workerside.Stage) ending {
 			return func(time.Time) { w.planner.Staged(a.ID, false) }
 		}
 	}
-	if a.Load != nil && err == nil {
-		w.host.Warm(ctx, a.Load, func(c *pb.Content) ([]byte, error) { return w.inputs.Load(ctx, c) })
-	}
 	if ctx.Err() != nil {
 		return w.stopped(a.ID)
 	}

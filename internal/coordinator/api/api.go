@@ -34,7 +34,6 @@ type Leader interface {
 	ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error)
 	Running(ctx context.Context, attempts []uint64) *ledgerpb.ListRunningResponse
 	Peek(ctx context.Context, node, worker uint32, attempt uint64) *pb.Printed
-	Expect(ctx context.Context, program *pb.Spec, checked <-chan struct{})
 }
 
 // Bounds on a page of a list.

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -27,9 +26,6 @@ const MaxSubmitBytes = 128 << 20
 
 const maxSteps, maxRunTime = 1 << 40, 30 * 24 * time.Hour
 
-// Fewer jobs are checked and logged before a worker could have fetched anything.
-const leastJobsToExpect = 1000
-
 func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitResponse, err error) {
 	if req.Batch, err = newName(ctx, "batch", req.Batch); err != nil {
 		return nil, err
@@ -39,15 +35,10 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	}
 	programs := programsNamed{labs.Of(req.Batch), map[string]*pinned{}}
 	files := s.newFileChecker(ctx, req.Batch)
-	checked := make(chan struct{})
-	if len(req.Jobs) >= leastJobsToExpect && !files.repeat {
-		defer s.announce(ctx, req.Jobs[0].GetProgram(), programs, checked)()
-	}
 	jobs, err := s.checkJobs(ctx, req.Batch, req.Jobs, programs, files)
 	if err != nil {
 		return nil, err
 	}
-	close(checked)
 	files.setClocks(jobs, req.Options.GetClockAfter())
 	// The batch may exist already, and be submitted again only to bring a lost input back.
 	var anyLost bool
@@ -76,21 +67,6 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	}
 	now, err := judgedNow(s.Ledger, batch)
 	return &pb.SubmitResponse{Batch: now}, err
-}
-
-// announce has the fleet get ready for a program, until stop is called. If the program is unknown, the job's own check says so.
-func (s Lab) announce(ctx context.Context, reference string, programs programsNamed, checked <-chan struct{}) (stop func()) {
-	p, err := s.resolve(ctx, reference, programs)
-	if err != nil {
-		return func() {}
-	}
-	var telling sync.WaitGroup
-	ctx, cancel := context.WithCancel(ctx)
-	telling.Go(func() { s.Leader.Expect(ctx, &pb.Spec{Program: p.Digest, Bundle: p.Bundle}, checked) })
-	return func() {
-		cancel()
-		telling.Wait()
-	}
 }
 
 // enter returns the batch that header describes, once it is whole in the ledger.

@@ -99,5 +99,4 @@ var rules = map[string]Rule{
 	ledgerpbconnect.PeerServiceListWaitsProcedure:   {node: true},
 	ledgerpbconnect.PeerServiceListRunningProcedure: {node: true},
 	ledgerpbconnect.PeerServicePeekProcedure:        {node: true},
-	ledgerpbconnect.PeerServiceExpectProcedure:      {node: true},
 }

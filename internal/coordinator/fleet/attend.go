@@ -123,7 +123,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 		fleet: f, peer: peer, worker: id, party: party, notifier: notify.New(), end: cancel,
 		conversation: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account, peeks: newPeeks(),
 	}
-	a.conversation.Waves, a.conversation.Expected = &f.waves, &f.expected
+	a.conversation.Waves = &f.waves
 	a.conversation.Certificate = peer.Certificate
 	a.times.Worker = id
 	defer f.times.Leave(&a.times)

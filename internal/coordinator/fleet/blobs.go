@@ -21,7 +21,7 @@ import (
 )
 
 // AuthorizeBlob lets a worker read only the inputs and programs of its own
-// attempts, offers and tests, the programs that are expected, and write only the states and packs that it has been asked for.
+// attempts, offers and tests, and write only the states and packs that it has been asked for.
 func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
 	if err := f.ledger.CatchUp(ctx); err != nil {
 		return "", err
@@ -38,7 +38,7 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		if a := f.attendees.find(worker); a != nil {
 			isInput = isInputOf(&pb.Task{Spec: a.probe.Load().GetSpec()}, d)
 		}
-		for _, shared := range append(l.Stages(w), f.expected.For(l, w, time.Now())...) {
+		for _, shared := range l.Stages(w) {
 			isInput = isInput || isInputOf(&pb.Task{Spec: shared}, d)
 		}
 		for _, offer := range f.latestOffers().For(l, w) {

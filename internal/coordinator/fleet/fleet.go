@@ -49,7 +49,6 @@ type Referee interface {
 	Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer, party string) (*pb.Finding, error)
 	Secure(context.Context, *pb.Content) error
 	Tests() []nodeside.Test
-	Warm(context.Context, *pb.Spec)
 }
 
 // A Timekeeper counts where workers' time goes.
@@ -83,7 +82,6 @@ type Fleet struct {
 	offers      atomic.Value // likewise
 	milestone   atomic.Pointer[datedMilestone]
 	waves       nodeside.Waves
-	expected    nodeside.Expected
 	newBatch    notify.Notifier
 	cores       int
 	handshakes  *limit.Pacer

@@ -6,7 +6,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // GiveTurns has this node's workers stage the running batches, until ctx ends.
@@ -26,11 +25,3 @@ func (f *Fleet) GiveTurns(ctx context.Context) {
 
 // NoticeBatch says that there may be another batch to stage.
 func (f *Fleet) NoticeBatch() { f.newBatch.Notify() }
-
-// Expect has the idle workers, and this node's referee, get ready for the admission test of a job's program.
-func (f *Fleet) Expect(ctx context.Context, job *pb.Spec) {
-	if f.ledger.Ready() && f.expected.Add(job, time.Now()) {
-		f.WakeAll()
-		f.referee.Warm(ctx, job)
-	}
-}

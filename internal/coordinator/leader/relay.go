@@ -48,8 +48,6 @@ type Workers interface {
 	Slots() *pb.SlotCount
 	// Peek returns what an attempt has printed, or nil if its worker does not say.
 	Peek(ctx context.Context, worker uint32, attempt uint64) *pb.Printed
-	// Expect has them get ready for a job's program.
-	Expect(context.Context, *pb.Spec)
 }
 
 // RelayHeartbeats keeps the leader told of this node's workers, and this node of the

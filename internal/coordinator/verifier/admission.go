@@ -37,14 +37,6 @@ func (b *Verifier) Tests() []nodeside.Test { return *b.tests.Load() }
 // Restock says that other programs may be in demand now.
 func (b *Verifier) Restock() { b.restock.Notify() }
 
-// Warm loads a program on which a test will soon be set, unless other tests have all the places.
-func (b *Verifier) Warm(ctx context.Context, spec *pb.Spec) {
-	if b.lines.tests.TryAcquire(1) {
-		defer b.lines.tests.Release(1)
-		b.sandbox.Warm(ctx, spec, func(c *pb.Content) ([]byte, error) { return b.blobs.Read(ctx, c) })
-	}
-}
-
 // A stock is one program's tests, the oldest first.
 type stock struct {
 	tests     []nodeside.Test

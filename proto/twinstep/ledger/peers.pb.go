@@ -727,93 +727,11 @@ func (x *PeekResponse) GetPrinted() *v1.Printed {
 	return nil
 }
 
-// ExpectRequest says that a large batch is being submitted.
-type ExpectRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only its program and bundle are set.
-	Program       *v1.Spec `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpectRequest) Reset() {
-	*x = ExpectRequest{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpectRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpectRequest) ProtoMessage() {}
-
-func (x *ExpectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpectRequest.ProtoReflect.Descriptor instead.
-func (*ExpectRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ExpectRequest) GetProgram() *v1.Spec {
-	if x != nil {
-		return x.Program
-	}
-	return nil
-}
-
-type ExpectResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpectResponse) Reset() {
-	*x = ExpectResponse{}
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpectResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpectResponse) ProtoMessage() {}
-
-func (x *ExpectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_peers_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpectResponse.ProtoReflect.Descriptor instead.
-func (*ExpectResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{12}
-}
-
 var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\x1a\x19twinstep/v1/records.proto\"\xf8\x01\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\x1a\x19twinstep/v1/records.proto\"\xf8\x01\n" +
 	"\fRelayRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
 	"\n" +
@@ -886,18 +804,14 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\">\n" +
 	"\fPeekResponse\x12.\n" +
-	"\aprinted\x18\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted\"<\n" +
-	"\rExpectRequest\x12+\n" +
-	"\aprogram\x18\x01 \x01(\v2\x11.twinstep.v1.SpecR\aprogram\"\x10\n" +
-	"\x0eExpectResponse2\xae\x04\n" +
+	"\aprinted\x18\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted2\xe3\x03\n" +
 	"\vPeerService\x12F\n" +
 	"\x05Relay\x12\x1d.twinstep.ledger.RelayRequest\x1a\x1e.twinstep.ledger.RelayResponse\x12X\n" +
 	"\vListPresent\x12#.twinstep.ledger.ListPresentRequest\x1a$.twinstep.ledger.ListPresentResponse\x12G\n" +
 	"\bGetFleet\x12\x1c.twinstep.v1.GetFleetRequest\x1a\x1d.twinstep.v1.GetFleetResponse\x12J\n" +
 	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12X\n" +
 	"\vListRunning\x12#.twinstep.ledger.ListRunningRequest\x1a$.twinstep.ledger.ListRunningResponse\x12C\n" +
-	"\x04Peek\x12\x1c.twinstep.ledger.PeekRequest\x1a\x1d.twinstep.ledger.PeekResponse\x12I\n" +
-	"\x06Expect\x12\x1e.twinstep.ledger.ExpectRequest\x1a\x1f.twinstep.ledger.ExpectResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\x04Peek\x12\x1c.twinstep.ledger.PeekRequest\x1a\x1d.twinstep.ledger.PeekResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_peers_proto_rawDescOnce sync.Once
@@ -911,7 +825,7 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
@@ -924,61 +838,55 @@ var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*ListRunningResponse)(nil),  // 8: twinstep.ledger.ListRunningResponse
 	(*PeekRequest)(nil),          // 9: twinstep.ledger.PeekRequest
 	(*PeekResponse)(nil),         // 10: twinstep.ledger.PeekResponse
-	(*ExpectRequest)(nil),        // 11: twinstep.ledger.ExpectRequest
-	(*ExpectResponse)(nil),       // 12: twinstep.ledger.ExpectResponse
-	nil,                          // 13: twinstep.ledger.ListPresentResponse.SlotsEntry
-	nil,                          // 14: twinstep.ledger.ListPresentResponse.SetAsideEntry
-	nil,                          // 15: twinstep.ledger.ListPresentResponse.InCrashLoopEntry
-	nil,                          // 16: twinstep.ledger.ListRunningResponse.RunningEntry
-	nil,                          // 17: twinstep.ledger.ListRunningResponse.NodesEntry
-	nil,                          // 18: twinstep.ledger.ListRunningResponse.OfflineEntry
-	(*v1.SlotCount)(nil),         // 19: twinstep.v1.SlotCount
-	(*v1.Capacity)(nil),          // 20: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 21: twinstep.v1.Progress
-	(*v1.Printed)(nil),           // 22: twinstep.v1.Printed
-	(*v1.Spec)(nil),              // 23: twinstep.v1.Spec
-	(*v1.Running)(nil),           // 24: twinstep.v1.Running
-	(*v1.GetFleetRequest)(nil),   // 25: twinstep.v1.GetFleetRequest
-	(*v1.ListWaitsRequest)(nil),  // 26: twinstep.v1.ListWaitsRequest
-	(*v1.GetFleetResponse)(nil),  // 27: twinstep.v1.GetFleetResponse
-	(*v1.ListWaitsResponse)(nil), // 28: twinstep.v1.ListWaitsResponse
+	nil,                          // 11: twinstep.ledger.ListPresentResponse.SlotsEntry
+	nil,                          // 12: twinstep.ledger.ListPresentResponse.SetAsideEntry
+	nil,                          // 13: twinstep.ledger.ListPresentResponse.InCrashLoopEntry
+	nil,                          // 14: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 15: twinstep.ledger.ListRunningResponse.NodesEntry
+	nil,                          // 16: twinstep.ledger.ListRunningResponse.OfflineEntry
+	(*v1.SlotCount)(nil),         // 17: twinstep.v1.SlotCount
+	(*v1.Capacity)(nil),          // 18: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 19: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 20: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 21: twinstep.v1.Running
+	(*v1.GetFleetRequest)(nil),   // 22: twinstep.v1.GetFleetRequest
+	(*v1.ListWaitsRequest)(nil),  // 23: twinstep.v1.ListWaitsRequest
+	(*v1.GetFleetResponse)(nil),  // 24: twinstep.v1.GetFleetResponse
+	(*v1.ListWaitsResponse)(nil), // 25: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	3,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	19, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
+	17, // 1: twinstep.ledger.RelayRequest.slots:type_name -> twinstep.v1.SlotCount
 	2,  // 2: twinstep.ledger.RelayResponse.offers:type_name -> twinstep.ledger.Offer
-	20, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	21, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	18, // 3: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	19, // 4: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
 	4,  // 5: twinstep.ledger.Heartbeat.uplink:type_name -> twinstep.ledger.Uplink
-	13, // 6: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	14, // 7: twinstep.ledger.ListPresentResponse.set_aside:type_name -> twinstep.ledger.ListPresentResponse.SetAsideEntry
-	15, // 8: twinstep.ledger.ListPresentResponse.in_crash_loop:type_name -> twinstep.ledger.ListPresentResponse.InCrashLoopEntry
-	16, // 9: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
-	17, // 10: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
-	18, // 11: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
-	22, // 12: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
-	23, // 13: twinstep.ledger.ExpectRequest.program:type_name -> twinstep.v1.Spec
-	24, // 14: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
-	24, // 15: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
-	0,  // 16: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	5,  // 17: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	25, // 18: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
-	26, // 19: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	7,  // 20: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
-	9,  // 21: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
-	11, // 22: twinstep.ledger.PeerService.Expect:input_type -> twinstep.ledger.ExpectRequest
-	1,  // 23: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	6,  // 24: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	27, // 25: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
-	28, // 26: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	8,  // 27: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
-	10, // 28: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
-	12, // 29: twinstep.ledger.PeerService.Expect:output_type -> twinstep.ledger.ExpectResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 6: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
+	12, // 7: twinstep.ledger.ListPresentResponse.set_aside:type_name -> twinstep.ledger.ListPresentResponse.SetAsideEntry
+	13, // 8: twinstep.ledger.ListPresentResponse.in_crash_loop:type_name -> twinstep.ledger.ListPresentResponse.InCrashLoopEntry
+	14, // 9: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	15, // 10: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	16, // 11: twinstep.ledger.ListRunningResponse.offline:type_name -> twinstep.ledger.ListRunningResponse.OfflineEntry
+	20, // 12: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	21, // 13: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	21, // 14: twinstep.ledger.ListRunningResponse.OfflineEntry.value:type_name -> twinstep.v1.Running
+	0,  // 15: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	5,  // 16: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	22, // 17: twinstep.ledger.PeerService.GetFleet:input_type -> twinstep.v1.GetFleetRequest
+	23, // 18: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	7,  // 19: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	9,  // 20: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 21: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	6,  // 22: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	24, // 23: twinstep.ledger.PeerService.GetFleet:output_type -> twinstep.v1.GetFleetResponse
+	25, // 24: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	8,  // 25: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	10, // 26: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -993,7 +901,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -447,9 +447,7 @@ type Staging struct {
 	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// It is one job that the worker will probably be granted next, and its id names no batch. The
 	// worker only fetches for it. It owes nothing until the grant, and leaves this out of its reports.
-	Offer bool `protobuf:"varint,4,opt,name=offer,proto3" json:"offer,omitempty"`
-	// This offer is only the program of a batch that is being submitted. The worker also loads it, ready for its admission test.
-	Load          bool `protobuf:"varint,5,opt,name=load,proto3" json:"load,omitempty"`
+	Offer         bool `protobuf:"varint,4,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,13 +506,6 @@ func (x *Staging) GetWait() bool {
 func (x *Staging) GetOffer() bool {
 	if x != nil {
 		return x.Offer
-	}
-	return false
-}
-
-func (x *Staging) GetLoad() bool {
-	if x != nil {
-		return x.Load
 	}
 	return false
 }
@@ -1329,13 +1320,12 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18> \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18? \x01(\x04R\tsentBytes\x12\x12\n" +
-	"\x04life\x18@ \x01(\x06R\x04life\"\x82\x01\n" +
+	"\x04life\x18@ \x01(\x06R\x04life\"n\n" +
 	"\aStaging\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12)\n" +
 	"\x06shared\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x06shared\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05offer\x18\x04 \x01(\bR\x05offer\x12\x12\n" +
-	"\x04load\x18\x05 \x01(\bR\x04load\"\xf2\x01\n" +
+	"\x05offer\x18\x04 \x01(\bR\x05offer\"\xf2\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x12\n" +

@@ -47,9 +47,8 @@ type Conversation struct {
 	OutOfTime bool
 	// Offers are the leader's latest too.
 	Offers Offers
-	// Waves and Expected are set by the caller, to the same for all of a node's conversations.
-	Waves    *Waves
-	Expected *Expected
+	// Waves is set by the caller, to the same for all of a node's conversations.
+	Waves *Waves
 	// Certificate is the worker's. The caller sets it.
 	Certificate []byte
 	// Uplink is for the caller to tell of the worker's uploads, from any goroutine.

@@ -15,24 +15,23 @@ import (
 // Offers are the leader's latest for one node's workers, in their order.
 type Offers []*ledgerpb.Offer
 
-// No batch has such an id, so a worker of an earlier release, which reports it, does no harm.
-const offerID = 1 << 31
-
 // For returns the jobs that a worker may fetch for, as stagings. They tell it no more of a job than a task would.
 func (offers Offers) For(l *ledger.Ledger, w *ledger.Worker) (stagings []*pb.Staging) {
+	// No batch has such an id, so a worker of an earlier release, which reports it, does no harm.
+	const firstID = 1 << 31
 	i, _ := slices.BinarySearchFunc(offers, w.Id, func(o *ledgerpb.Offer, id uint32) int { return cmp.Compare(o.Worker, id) })
 	for ; i < len(offers) && offers[i].Worker == w.Id && l.MayWork(w); i++ {
 		if job := l.Job(ledger.JobID{Batch: offers[i].Batch, Index: offers[i].Index}); job != nil {
-			stagings = append(stagings, &pb.Staging{Id: offerID, Shared: trace.ForWorker(job.Spec), Offer: true})
+			stagings = append(stagings, &pb.Staging{Id: firstID, Shared: trace.ForWorker(job.Spec), Offer: true})
 		}
 	}
 	return stagings
 }
 
-// offerItem tells offers apart by the sum of their blobs' digests.
+// offerItem tells offers apart by the sum of their inputs' digests.
 func offerItem(s *pb.Staging) (it item) {
 	if s.Offer {
-		for _, c := range content.Blobs(s.Shared) {
+		for _, c := range content.InputBlobs(s.Shared) {
 			it.attempt += uint64(crc32.ChecksumIEEE(c.Sha256))
 		}
 	}

@@ -54,9 +54,6 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	}
 
 	orders.Stagings = append(orders.Stagings, d.Offers.For(l, w)...)
-	if len(orders.Run) == 0 {
-		orders.Stagings = append(orders.Stagings, d.expectations(l, w, now)...)
-	}
 
 	pressing := d.pressing(l, orders)
 	maps.DeleteFunc(d.inHand, func(it item, _ bool) bool {

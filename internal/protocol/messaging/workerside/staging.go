@@ -17,8 +17,6 @@ type Stage struct {
 	ID       ID
 	Blobs    []*pb.Content
 	OnlyLook bool
-	// Load, if set, has a program among those blobs, which is about to be run.
-	Load *pb.Spec
 }
 
 func (Stage) action() {}
@@ -119,11 +117,7 @@ func (a *Planner) planStages() {
 		}
 		if used.Add(need); !s.done && s.work == None && !(s.order.Wait && s.looked) {
 			s.work = a.begin(staging, None)
-			action := Stage{ID: s.work, Blobs: content.Blobs(s.order.Shared), OnlyLook: s.order.Wait}
-			if s.order.Load {
-				action.Load = s.order.Shared
-			}
-			a.do(action)
+			a.do(Stage{s.work, content.Blobs(s.order.Shared), s.order.Wait})
 		}
 	}
 }

@@ -46,8 +46,6 @@ const (
 	PeerServiceListRunningProcedure = "/twinstep.ledger.PeerService/ListRunning"
 	// PeerServicePeekProcedure is the fully-qualified name of the PeerService's Peek RPC.
 	PeerServicePeekProcedure = "/twinstep.ledger.PeerService/Peek"
-	// PeerServiceExpectProcedure is the fully-qualified name of the PeerService's Expect RPC.
-	PeerServiceExpectProcedure = "/twinstep.ledger.PeerService/Expect"
 )
 
 // PeerServiceClient is a client for the twinstep.ledger.PeerService service.
@@ -57,9 +55,8 @@ type PeerServiceClient interface {
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
-	// Peek is for the node that the worker is connected to, and Expect is for every node. The others are for the leader.
+	// Peek is for the node that the worker is connected to. The others are for the leader.
 	Peek(context.Context, *ledger.PeekRequest) (*ledger.PeekResponse, error)
-	Expect(context.Context, *ledger.ExpectRequest) (*ledger.ExpectResponse, error)
 }
 
 // NewPeerServiceClient constructs a client for the twinstep.ledger.PeerService service. By default,
@@ -109,12 +106,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("Peek")),
 			connect.WithClientOptions(opts...),
 		),
-		expect: connect.NewClient[ledger.ExpectRequest, ledger.ExpectResponse](
-			httpClient,
-			baseURL+PeerServiceExpectProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("Expect")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -126,7 +117,6 @@ type peerServiceClient struct {
 	listWaits   *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
 	listRunning *connect.Client[ledger.ListRunningRequest, ledger.ListRunningResponse]
 	peek        *connect.Client[ledger.PeekRequest, ledger.PeekResponse]
-	expect      *connect.Client[ledger.ExpectRequest, ledger.ExpectResponse]
 }
 
 // Relay calls twinstep.ledger.PeerService.Relay.
@@ -183,15 +173,6 @@ func (c *peerServiceClient) Peek(ctx context.Context, req *ledger.PeekRequest) (
 	return nil, err
 }
 
-// Expect calls twinstep.ledger.PeerService.Expect.
-func (c *peerServiceClient) Expect(ctx context.Context, req *ledger.ExpectRequest) (*ledger.ExpectResponse, error) {
-	response, err := c.expect.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // PeerServiceHandler is an implementation of the twinstep.ledger.PeerService service.
 type PeerServiceHandler interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
@@ -199,9 +180,8 @@ type PeerServiceHandler interface {
 	GetFleet(context.Context, *v1.GetFleetRequest) (*v1.GetFleetResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
-	// Peek is for the node that the worker is connected to, and Expect is for every node. The others are for the leader.
+	// Peek is for the node that the worker is connected to. The others are for the leader.
 	Peek(context.Context, *ledger.PeekRequest) (*ledger.PeekResponse, error)
-	Expect(context.Context, *ledger.ExpectRequest) (*ledger.ExpectResponse, error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -247,12 +227,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("Peek")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceExpectHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceExpectProcedure,
-		svc.Expect,
-		connect.WithSchema(peerServiceMethods.ByName("Expect")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/twinstep.ledger.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceRelayProcedure:
@@ -267,8 +241,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListRunningHandler.ServeHTTP(w, r)
 		case PeerServicePeekProcedure:
 			peerServicePeekHandler.ServeHTTP(w, r)
-		case PeerServiceExpectProcedure:
-			peerServiceExpectHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -300,8 +272,4 @@ func (UnimplementedPeerServiceHandler) ListRunning(context.Context, *ledger.List
 
 func (UnimplementedPeerServiceHandler) Peek(context.Context, *ledger.PeekRequest) (*ledger.PeekResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.Peek is not implemented"))
-}
-
-func (UnimplementedPeerServiceHandler) Expect(context.Context, *ledger.ExpectRequest) (*ledger.ExpectResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.Expect is not implemented"))
 }
