@@ -52,7 +52,7 @@ the ledger would have to keep jobs that have not started as the blocks in which 
 
 ## Fetching the program during the submission
 
-**This gained nothing, and should be taken out.** It is on main because the measurement came after the release's code was fixed. eebca11d reverts it.
+**This gained nothing, so it is taken out again** (e1e47c00). The text below is of the design as it was.
 
 On 1,000 workers, the median machine had its first job 1.2 s after the batch was logged, and `timeline` called that the admission test. The nodes' counters showed that it was mostly the program: 767 kB for each worker is 260 MB from each node, which took 0.6 s or more.
 A worker then needs 0.15 to 0.2 s to start a process and load it. The test itself takes 3 ms.
