@@ -52,7 +52,7 @@ AMD EPYC of family 26, seed 7331. A bare run took 0.31 s on the median host, and
 | busy, beyond the limit | 3.0 | 3.0 | 1.6 | 1.9 | 2.2 | 2.8 | 1.5 |
 
 The new build's runs are worse than the old one's by more than the start explains. The two with idle time in the middle had a leader that lost 30% of its time, and one slow download was on a lab that lost 40%.
-We did not find why the download of 2.5 s was slow, nor why the cores were busy for a second longer in the first three nights of the new build than in its last two. **So these runs do not show that the new build has no other loss.**
+We did not find why the download of 2.5 s was slow, nor why the cores were busy for a second longer in the first three nights of the new build than in its last two. **So these runs do not show that the new build has no other loss.** [A third cluster](the-night-on-0.7.0.md) played it without the early fetch.
 
 ## The first cluster: 84ac22f7 and 994784de, without 51e0d29e
 
