@@ -3,15 +3,16 @@
 A reviewer who wrote none of them read each commit that removed or changed lines of tests, of the testbed, of `.ci` or of `measure`. Tests that were only added were not reviewed.
 The verdicts come from reading. No changed test was run against its old bug.
 
-**No assertion was removed, and no seed or stated limit was changed. But the tests with real processes now notice fewer stalls, and run fewer of the defaults.**
+**No assertion was removed, and no seed or stated limit was changed. But in the gate, the commands' tests and the scripts of bugs now notice fewer stalls, and run fewer of the defaults.**
+After this review, 5b2bf83c gave all other tests their old limits again. The step `strict_waits` of `.ci/extra` holds those two to theirs. The reviewer did not run it.
 
 ## Not as strict
 
 | change | what is lost |
 | --- | --- |
-| Every wait for a hang is 15 minutes, where it was 10 s to 8 minutes (b766a9cb). The drills' waits for a leader are among them. | A stall that one of the product's own timers ends now passes. Those are of 5 minutes (`longestStall`, `restAfterOutage`), 10 (admission, transfers, the first scrub) and 15 (the inventory). |
-| In three scripts of fixed bugs, that wait is the assertion. They had 20, 20 and 90 s. | For some minutes they had 900 s, which spans the inventory. They now have 280 s, which is under each of those timers. |
-| The commands' tests run workers at nice 0, and give a trial 15 minutes (c19cca6c). | Only one test has the default priority, and none of them has a trial that the default 30 s cuts short. |
+| In the commands' tests and the scripts of bugs, a wait for a hang is 15 minutes, where it was 10 s to 8 minutes (b766a9cb). | A stall that one of the product's own timers ends now passes. Those are of 5 minutes (`longestStall`, `restAfterOutage`), 10 (admission, transfers, the first scrub) and 15 (the inventory). |
+| In three scripts of fixed bugs, that wait is the assertion. They had 20, 20 and 90 s. | For some minutes they had 900 s, which spans the inventory. In the gate they now have 280 s, which is under each of those timers. |
+| The commands' tests run workers at nice 0, and give a trial 15 minutes (c19cca6c). | In the gate, only one has the default priority, and none has a trial that the default 30 s cuts short. |
 | About 30 tests and scripts drain the node's own slots while they wait for certain workers (cb5426a1, ce06f969). | Heirs, hints and convictions no longer meet a free trusted slot there. `check/` still has them with the defaults, but is no part of the gate. |
 | The test of a worker that had notice, and the tests of real programs, have timeouts of 15 minutes. | That the default timeouts allow such a restart, and such long answers. The first was a fault test whose timing was changed since it failed on a busy machine. |
 | The race detector's run of the ledger, the scheduler and the simulator moved to `.ci/extra` (20d7f2ec). | Little. Outside their tests, these packages start no goroutine. |
