@@ -14,7 +14,7 @@ After this review, 5b2bf83c gave all other tests their old limits again. The ste
 | In three scripts of fixed bugs, that wait is the assertion. They had 20, 20 and 90 s. | For some minutes they had 900 s, which spans the inventory. In the gate they now have 280 s, which is under each of those timers. |
 | The commands' tests run workers at nice 0, and give a trial 15 minutes (c19cca6c). | In the gate, only one has the default priority, and none has a trial that the default 30 s cuts short. |
 | About 30 tests and scripts drain the node's own slots while they wait for certain workers (cb5426a1, ce06f969). | Heirs, hints and convictions no longer meet a free trusted slot there. `check/` still has them with the defaults, but is no part of the gate. |
-| The test of a worker that had notice, and the tests of real programs, have timeouts of 15 minutes. | That the default timeouts allow such a restart, and such long answers. The first was a fault test whose timing was changed since it failed on a busy machine. |
+| The test of a worker that had notice, the tests of real programs and two tests of hints (b589cbba) have timeouts of 15 minutes or more. | That the default timeouts allow such a restart, such long answers, and hints. The first was a fault test whose timing was changed since it failed on a busy machine. `terminated_late_ocean` and `hints_true` held with the defaults. |
 | The race detector's run of the ledger, the scheduler and the simulator moved to `.ci/extra` (20d7f2ec). | Little. Outside their tests, these packages start no goroutine. |
 | `logs_are_right_or_marked_unverified` takes a recalled result's true log with the mark that the manual now describes. | The checker changed this, and a second reader checked it. A false "It is recalled" passes if another job of that batch was recalled. |
 
@@ -34,6 +34,7 @@ After this review, 5b2bf83c gave all other tests their old limits again. The ste
 | Three known bugs lost their mark: a closed stack, a restart that took a restore back, and the retry of a gathering job. | Each is fixed, and each test has more cases. |
 | A retake waits for the search if its state is small. | The old case stays, with a large state. |
 | `readme` in `check/users.py` runs the README's own model. | It compares 206 outputs with bare runs, where it had 200 and a formula. |
+| The tests of the early fetch of a program are gone (c5e36788, 536d4049). | So is that fetch. They were added after a0b6ae58. |
 | `measure/hosts` reads a night's record after the night, and large measurements give workers a fixed `--disk`. | The same record is judged. The clock stops where it did. |
 
 ## The last changes before a0b6ae58, which nobody else had read

@@ -18,7 +18,7 @@ The jobs have files, chains, threads, generated code, buffered writes and states
 | workers' machines | Three more power cuts, after one of which the disks were empty. 25 s with 5% of the packets lost. |
 | the saver | Six power cuts. |
 
-As a control, each machine kept appending to a file that it never synced. That file was empty after every one of the 32 cuts of a machine.
+As a control, each machine kept appending to a file that it never synced.
 
 ## On a0b6ae58
 
@@ -26,4 +26,15 @@ As a control, each machine kept appending to a file that it never synced. That f
 
 It had 3,262 jobs and 11,156 calls. The evidence of all 108 verdicts verified offline, and 26 of them were retakes. The saver had 18 batches confirmed, and found them whole in 47 readings after a cut. All three backups succeeded.
 
+The unsynced file was empty after each of the 32 cuts of a machine.
+
 One rule broke, twice: `logs` marked the true lines of a recalled result as unverified. That errs on the safe side, but the manual did not say it. It does now, and [the rule allows it](changed-tests-after-a0b6ae58.md).
+
+## On e18ee3db
+
+**Every rule held.** The seed was 9157, and the faults were the same. The last commit of the product, 78ee70ff, came during this run, and only takes out the early fetch of a program.
+
+It had 3,519 jobs and 12,387 calls. The evidence of all 128 verdicts verified offline, and 30 of them were retakes. The saver had 29 batches confirmed, and found them whole in 96 readings after a cut. All three backups succeeded.
+The unsynced file was empty after 31 of the 32 cuts. One machine of workers had written most of it back.
+
+While the client read the last results, the workers' idle machines played `restore`, `colluders` and `commands`. The two clusters together took 6.3 core-hours.
