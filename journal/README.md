@@ -321,7 +321,7 @@ These are logs, and not decisions. The figures of the present code are in [docs/
 
 | | |
 | --- | --- |
-| **Timings** | [the night on 0.7.0](runs/the-night-on-0.7.0.md), [other orders at the end of a night](runs/orders-at-the-end.md), [the hard nights against ca890a20](runs/the-hard-nights-against-ca890a20.md), [the nights with the program fetched early](runs/the-night-with-an-early-program.md), [the large night at its true sizes](runs/the-large-night-at-true-sizes.md), [the night with shares](runs/the-night-with-shares.md), [a hundred thousand workers](runs/a-hundred-thousand-workers.md), [the heavy drills at full size](runs/drills-at-full-size.md), [the hard nights against 7e138947](runs/the-hard-nights-against-7e138947.md), [the night with offers, and a slow leader](runs/the-night-with-offers.md), [the hard nights, change by change](runs/hard-nights-by-change.md), [the night with both ends overlapped](runs/the-night-with-both-ends-overlapped.md), [the redesign against 810e1c4c](runs/the-redesign-against-810e1c4c.md), [the hard nights on 810e1c4c](runs/hard-nights-on-810e1c4c.md), [the night on 1,000 workers](runs/the-night-on-1000-workers.md), [the fixes up to bed5bf76](runs/cost-of-the-fixes-up-to-bed5bf76.md), [on 30e5ddbe](runs/timings-on-30e5ddbe.md), [the simulations at full size](runs/full-simulations.md), [on a726e658](runs/timings-on-a726e658.md), [where small nights lose their time](runs/where-small-nights-lose-time.md), [on 02144835](runs/a-fifth-of-the-night-on-02144835.md), [the nights with critical jobs](runs/nights-with-critical-jobs.md), [a fifth of the night on 2e23c59d](runs/a-fifth-of-the-night-on-2e23c59d.md), [the same on 87d1aa94](runs/a-fifth-of-the-night-on-87d1aa94.md), [the miniatures on f12b5150](runs/miniatures-on-f12b5150.md), [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [500 machines of a thousand](runs/a-thousand-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md), [figures from earlier versions](runs/earlier-figures.md) |
+| **Timings** | [the night on 0.7.0](runs/the-night-on-0.7.0.md), [other orders at the end of a night](runs/orders-at-the-end.md), [the hard nights against a0b6ae58](runs/the-hard-nights-against-a0b6ae58.md), [the hard nights against ca890a20](runs/the-hard-nights-against-ca890a20.md), [the nights with the program fetched early](runs/the-night-with-an-early-program.md), [the large night at its true sizes](runs/the-large-night-at-true-sizes.md), [the night with shares](runs/the-night-with-shares.md), [a hundred thousand workers](runs/a-hundred-thousand-workers.md), [the heavy drills at full size](runs/drills-at-full-size.md), [the hard nights against 7e138947](runs/the-hard-nights-against-7e138947.md), [the night with offers, and a slow leader](runs/the-night-with-offers.md), [the hard nights, change by change](runs/hard-nights-by-change.md), [the night with both ends overlapped](runs/the-night-with-both-ends-overlapped.md), [the redesign against 810e1c4c](runs/the-redesign-against-810e1c4c.md), [the hard nights on 810e1c4c](runs/hard-nights-on-810e1c4c.md), [the night on 1,000 workers](runs/the-night-on-1000-workers.md), [the fixes up to bed5bf76](runs/cost-of-the-fixes-up-to-bed5bf76.md), [on 30e5ddbe](runs/timings-on-30e5ddbe.md), [the simulations at full size](runs/full-simulations.md), [on a726e658](runs/timings-on-a726e658.md), [where small nights lose their time](runs/where-small-nights-lose-time.md), [on 02144835](runs/a-fifth-of-the-night-on-02144835.md), [the nights with critical jobs](runs/nights-with-critical-jobs.md), [a fifth of the night on 2e23c59d](runs/a-fifth-of-the-night-on-2e23c59d.md), [the same on 87d1aa94](runs/a-fifth-of-the-night-on-87d1aa94.md), [the miniatures on f12b5150](runs/miniatures-on-f12b5150.md), [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [500 machines of a thousand](runs/a-thousand-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md), [figures from earlier versions](runs/earlier-figures.md) |
 | **Faults** | [the drills of three stalls](runs/drills-of-the-stalls.md), [two panics](runs/two-panics-left.md), [failures that were never explained](runs/unexplained.md), [the first drills](runs/drills.md), [a rehearsal of long runs](runs/rehearsal.md), [the first release](runs/first-release.md), [the workloads on 00d50eb](runs/workloads-on-00d50eb.md) and [on 7528288](runs/workloads-on-7528288.md) |
 | **Independent checks** | [the last check, on 78ee70ff](runs/promises-on-78ee70ff.md), [power cuts](runs/power-cuts.md), [of the new promises, on 164746fb](runs/promises-on-164746fb.md), [of the promises, on fb793558](runs/promises-on-fb793558.md), [of the tests that changed after 7e138947](runs/changed-tests-after-7e138947.md), [of the pages, blind](runs/blind-test-of-the-pages.md), [of the promises, on 3928275e](runs/promises-on-3928275e.md), [of the hard nights](runs/check-of-the-hard-nights.md), [of the ledger's indexes](runs/attack-on-the-ledgers-indexes.md), [of hard links across nights](runs/hard-links-and-modes-across-nights.md), [of late roots, wants and draws](runs/attacks-on-late-roots-and-wants.md), [of the promises, on f22bbd51](runs/promises-on-f22bbd51.md), [of the promises, on 73c1dd27](runs/promises-on-73c1dd27.md), [of the promises, on 88c8937c](runs/promises-on-88c8937c.md), [of the promises, whole, on 30e5ddbe](runs/promises-on-30e5ddbe.md), [of the fixes after 9ac44aa7](runs/tester-after-9ac44aa7.md), [of the promises, on fe8e7298](runs/promises-on-fe8e7298.md), [of legs, hints and ranks](runs/promises-of-legs-and-ranks.md), [of finishes, heirs and silent liars](runs/promises-of-lost-runs.md), [of pieces, signed URLs and staging](runs/promises-of-transfers.md), [of upgrades, restores and drift marks, on a2a4ec0](runs/promises-on-a2a4ec0.md), [of the promises, on 7528288](runs/promises-on-7528288.md), [on 50c21cc](runs/promises-on-50c21cc.md), [on 649606f](runs/promises-on-649606f.md), [on 00d50eb](runs/promises-on-00d50eb.md), [on b785609](runs/promises-on-b785609.md), [on ace4183](runs/promises-on-ace4183.md), [on 075dfb68](runs/promises-of-the-last-round.md), [on 3e35aad](runs/final-check.md) and [before](runs/independent-check.md), with [the first list of them](runs/promises.md) and [misleading answers that it found](runs/silent-answers.md); [of the tests that changed](runs/changed-tests.md), and [of those that had been weakened](runs/weakened-tests.md); [of ordinary programs](runs/strangers-programs.md); [of the README, by a newcomer](runs/newcomer-trial.md), [of the manual](runs/a-newcomer-reads-the-manual.md), [of it again, and of workers that follow](runs/a-reader-tries-the-manual-and-follow.md), [of the rewritten manual and its recoveries](runs/a-trial-of-the-rewritten-manual.md), [of ranks and ensembles, as a lab uses them](runs/a-lab-tries-ranks-and-ensembles.md) |
 | **Tests that changed** | after [a0b6ae58](runs/changed-tests-after-a0b6ae58.md), [ca890a20](runs/changed-tests-after-ca890a20.md), [810e1c4c, with the gate](runs/changed-tests-after-810e1c4c.md), [88c8937c](runs/changed-tests-after-88c8937c.md), [759394f8](runs/changed-tests-after-759394f8.md), [4f5eb723](runs/changed-tests-after-4f5eb723.md), [6db983a2](runs/changed-tests-after-6db983a2.md), [9ac44aa7](runs/changed-tests-after-9ac44aa7.md) and [f22bbd51](runs/changed-tests-after-f22bbd51.md) |

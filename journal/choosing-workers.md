@@ -39,7 +39,7 @@ These are simulated, with the search charged. A mean's error is about 0.1.
 | and a machine with no accepted result counts half of a run more | the same | 3.64; 3.80 | 3.16; 3.24 | 39%; 42% |
 
 The last row was our guess at keeping the liar away. Nobody has a result when the first small batch comes, and a draw needs half of the weight. Its gain is within the error, and it would favour those who turn late, so it is not built.
-**This has not been timed on real processes.**
+**On real processes [the gain does not show](runs/the-hard-nights-against-a0b6ae58.md):** five seeds had a median of 6.7, against 3.9 on a0b6ae58.
 
 ## What stands in the way
 
