@@ -108,3 +108,13 @@ We also took idle priority for free. On a host that gives the machine only a sha
 
 **What we did not do.** The matrix is the dearest step, with about two million matches. Its profile is still flat: the ledger has 29%, the auditor 22%, and the players 35%.
 Playing only some of its 33 lengths would save an hour of the processor, but every check of a promise was to stay in the gate as strict as it is.
+
+### Where it stands now
+
+| commit | the host stole | result | seconds | of the processor |
+| --- | --- | --- | --- | --- |
+| 8f1382dc, beside other work | 30 to 55% for most of it | 66 of 69 steps passed. One test had not followed a change, and one raced with a deadline. Both are mended. | about 3,100 | over 48,000 |
+| 536d4049, beside a check on four cores | 4 to 9% | All 69 passed. | 1,795 | 37,100 |
+
+**The 20 minutes are missed.** 37,100 s fill 32 cores for 1,160 s, so no packing can reach them. The steps with timeouts ended after 1,495 s, and the matrix and the simulated attacks had the last 240 s to themselves.
+The three dearest steps are the matrix (5,400 s), and the commands' tests and scripts under the detector (3,500 and 3,000 s). Only checking less would make those much cheaper.
