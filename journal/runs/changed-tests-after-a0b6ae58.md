@@ -37,6 +37,14 @@ After this review, 5b2bf83c gave all other tests their old limits again. The ste
 | The tests of the early fetch of a program are gone (c5e36788, 536d4049). | So is that fetch. They were added after a0b6ae58. |
 | `measure/hosts` reads a night's record after the night, and large measurements give workers a fixed `--disk`. | The same record is judged. The clock stops where it did. |
 
+## Three late edits, read by a second reviewer
+
+| change | verdict |
+| --- | --- |
+| `expected.toml` lists `early_download` under the known issue of a step function's silent liar (cbe62590). | **The rules and the exit status are as strict. The summary is a little less so.** The entry is true: in that record the liar was wiped 5 s after its root and 7 s before the honest one, and the right output was accepted. But it matches by words, so a liar that kept its disk and got only a range would now be sorted as known there too. |
+| Two tests of hints have a progress timeout of an hour (b589cbba). | **The assertions are as strict. The setting is not.** They still want the native output, joined pieces, nothing given back, and one verdict at step 200. But they would no longer notice default deadlines that make a healthy first run late, and so cost its checker the hints. `strict_waits` does not bring that back, since the timeout is a constant. `hints_true` held with the defaults on 78ee70ff, but is no part of the gate. |
+| `labs_test.go` gained `Expect` among the closed calls, and lost it again (a8b6194a, 536d4049). | **As strict.** The file is byte for byte what it was, and that call is gone from the API. The test still walks every procedure, and fails on one that it does not list. |
+
 ## The last changes before a0b6ae58, which nobody else had read
 
 | change | verdict |

@@ -5,7 +5,7 @@ They are the new job record, submissions of many entries, the parts of a dispute
 
 The smallest cluster that answers it has eight machines: three coordinators, three with workers, a client that keeps its power, and a saver that loses it.
 They run [`check/machine.py`](../../check/README.md#on-several-machines), and `check.py` judges the record.
-It is played twice: on a0b6ae58, while a find can still be mended, and on the last commit that changes code.
+It was played on a0b6ae58, while a find could still be mended, on e18ee3db, and on 78ee70ff, the last commit that changes the product.
 
 ## The faults
 
@@ -38,3 +38,16 @@ It had 3,519 jobs and 12,387 calls. The evidence of all 128 verdicts verified of
 The unsynced file was empty after 31 of the 32 cuts. One machine of workers had written most of it back.
 
 While the client read the last results, the workers' idle machines played `restore`, `colluders` and `commands`. The two clusters together took 6.3 core-hours.
+
+## On 78ee70ff
+
+The question: does the same hold on the release's own code, after that revert?
+
+**Every rule held.** A second checker, who wrote neither the product nor the kit, played it once, with the seed 5483.
+The schedule of faults had not been kept. Its power cuts were rebuilt from the record of e18ee3db, and the partitions, the pause and the lost packets were placed anew from the table above.
+
+It had 3,360 jobs and 10,824 calls. Of those jobs, 3,178 were accepted, 124 fail natively too, and 58 were cancelled. The evidence of all 130 verdicts verified offline, and 20 of them were retakes.
+The saver had 19 batches confirmed, and found them whole in 53 readings after a cut. All three backups succeeded. No process exited by itself, and no log has a panic.
+The unsynced file was empty after each of the 32 cuts. The cluster took 3.5 core-hours.
+
+Four rules had no case, as on e18ee3db: those of `exec`, of alarms, of a cancel during a recheck, and of a long run that resumes.

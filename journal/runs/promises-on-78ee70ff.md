@@ -9,10 +9,10 @@ The check had three or four cores of its own, beside the gate, on a host that st
 
 | | a0b6ae58 | e18ee3db | 78ee70ff |
 | --- | --- | --- | --- |
-| [Power cuts on eight machines](power-cuts.md) | held, but for a rule on `logs` | **held** | not run |
+| [Power cuts on eight machines](power-cuts.md) | held, but for a rule on `logs` | **held** | **held** |
 | 6,000 disputes through a dead leader, and 6,000 through the death of every node | not run | **held:** 12,000 verdicts fit their confessions | not run here. The gate's step passed on 536d4049. |
 | A night of 810e1c4c is upgraded by the manual (`by_the_book_810e1c4c`) | held | held | **held** |
-| 810e1c4c is upgraded under faults, with open disputes and recalls | `_killed`: only known breaks. The other four are below. | `_killed`: only known breaks | `_one_killed`: only known breaks. `_restored` **held.** |
+| 810e1c4c is upgraded under faults, with open disputes and recalls | `_killed`: only known breaks. The other four are below. | `_killed`: only known breaks | `_one_killed` and `_exposed_later`: only known breaks. `_restored` **held.** |
 | 810e1c4c's own `readme`, `workflows`, `tokens` and `exec_again`, with its Python client, against the new binary | stopped before it was judged | not run | **held** |
 | The README's ensemble from the archive, a clone, and `go install` from a git URL | all three held, on a commit a little later | all three **held** | the archive and the clone **held** |
 | Scenarios under load, with every kind of fault | none of the seven ended | `storm`, `restore` and `commands` held. `colluders` had the known break of B6. | `storm` **held** |
@@ -49,7 +49,7 @@ None of these records shows a loss or a wrong output. That starvation caused the
 | --- | --- | --- |
 | `fast_clock_moved` | `results --out` had saved all five right outputs, and was killed at the kit's limit of 90 s. Why it took so long was not found. | held on 78ee70ff |
 | `upgrade_810e1c4c_one_killed` | The new nodes needed over 3 s to say that they had entries to apply. The kit took that silence for success, and so left out the documented way back. | only known breaks on 78ee70ff |
-| `upgrade_810e1c4c_exposed_later` | The converted nodes were still changing leaders after 120 s. | **not played again** |
+| `upgrade_810e1c4c_exposed_later` | The converted nodes were still changing leaders after 120 s. | [only known breaks on 78ee70ff](#what-a-second-checker-added) |
 | `upgrade_810e1c4c_restored` | A recall under the old release outlasted the kit's 240 s, before the upgrade. | held on 78ee70ff |
 | `commands`, which is not counted above | `exec` was still waiting for a recall after 300 s. [An earlier check](promises-on-3928275e.md) saw the same on overloaded cores. | held on e18ee3db |
 | `early_download` | A step function's liar was wiped, and got only a range. That is a known issue, which `expected.toml` lacked for this scenario. It is counted as known. | held twice |
@@ -58,6 +58,18 @@ None of these records shows a loss or a wrong output. That starvation caused the
 | 810e1c4c's `exec_again` | The checker changed its cores in mid-run, and `exec` rightly refused to go on. | held on 78ee70ff |
 
 `doctor.py` missed "a verdict vanishes" in one record of `storm`, [as before](promises-on-fb793558.md): no earlier call had shown the verdict that it removes.
+
+## What a second checker added
+
+A second checker played [the power cuts](power-cuts.md#on-78ee70ff) and `upgrade_810e1c4c_exposed_later` on 78ee70ff, once each. The counts above leave both out.
+
+The upgrade had the seed with which it had stuck, 61307, and three cores beside the gate, at the usual priority. **It ran to its end in 188 s, and broke only what is known.** It had 276 jobs, 985 calls and 56 faults.
+All 19 complaints are of B6, and fall under the limit for lies from before an upgrade:
+
+- Seven lies got no verdict. Each was committed under the old release, and its dispute was abandoned.
+- Twelve wrong results of the colluders, accepted by the old release, got no alarm. `wait` exited 3 for both batches, and `retry` put every wrong result right.
+
+In the record that stuck, nodes stood aside for writes of up to 2.2 s. Here no node logged a slow write. That fits starvation, but one run on another commit does not prove it.
 
 ## Attempts to break changes before they landed
 
