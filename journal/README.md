@@ -220,7 +220,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Labs share the fleet by fair queueing](lab-shares.md) | A lab with one batch gets half of the fleet beside one with eight, against a tenth. |
 | [A new machine must outlive its owner's dead ones](crash-loops.md) | A machine that keeps dying under new names costs 4 to 8 extra runs, against 27 to 33, and is named. |
 | [A small or urgent batch overtakes long runs](overtaking.md) | Beside a night of long runs, the worst of five small batches takes 3.6 times its limit, against 13. |
-| [A batch of a few short jobs chooses its workers](choosing-workers.md) | The median of that figure falls from 4.25 to 3.2, in a simulator that now charges the referee's search. A lie still costs over 4. |
+| [A batch of a few short jobs chooses its workers](choosing-workers.md) | The median of that figure falls from 4.25 to 3.2, in a simulator that now charges the referee's search. A lie still costs over 4, and five real nights show no gain. |
 | [The last short jobs start first, and the queues drain](draining-queues.md) | A simulated batch of short runs ends 0.6 s over its ideal, in place of 1.4. |
 | [The scheduler sees only views, and is three packages](scheduler-views.md) | It read 383 fields of records under the lock, and now reads none. |
 | [The scheduler keeps totals and alarms](alarms.md) | 100,000 machines take 0.34 to 0.38 of a core, in place of 2.3 to 3. |

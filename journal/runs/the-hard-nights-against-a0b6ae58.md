@@ -4,6 +4,7 @@
 
 **The answer.** No night shows a gain larger than the old commit's range. **`small_beside` has a worse median, 6.7 against 3.9,** so the simulator's gain does not show. `many_lost` has a worse one too.
 Only `changing_fleet` meets its target, and narrowly. In all 60 nights every job was accepted, every output was right, and the promises held.
+[A fifth of `night`](#a-fifth-of-night) takes 1.098, as on a0b6ae58 and on the last release. Without the correction for the host's speed it is worse.
 
 Each comparison had a machine of 32 cores (AMD EPYC) that ran nothing else. The commits ran alternately, the oldest first, with no warm-up.
 The new commit's rig drove them all, and the seeds were new. These are all the runs.
@@ -79,3 +80,32 @@ Each cell has a night's three last jobs, in the words of [`spent.py`](../../meas
 | | 83143 | slow-machine, queued+3-runs+delivery, none | lie+3-runs, slow-machine+4-runs, lost+3-runs |
 | | 83144 | 4-runs, lie+3-runs, slow-machine | 3-runs+delivery, none, none |
 | | 83145 | lie+lost+slow-machine+4-runs, slow-machine, none | lie+3-runs, queued+3-runs+delivery, none |
+
+## A fifth of `night`
+
+The last release, 810e1c4c, ran too. 6cc5932f has the scheduler and the worker of fffa8b22.
+
+    make -C examples build/ocean
+    measure/accept night --scale 0.2 --program examples/build/ocean --no-limits --bin "$PWD/ts" --seed SEED
+
+| seeds 83151, 83152, 83153 | 810e1c4c | a0b6ae58 | 6cc5932f |
+| --- | --- | --- | --- |
+| **`ratio`** (the target is 1.08 in full) | 1.124, 1.098, 1.097 | 1.110, 1.098, 1.090 | 1.098, 1.102, 1.093 |
+| `raw_ratio` | 1.122, 1.091, 1.078 | 1.129, 1.035, 1.129 | **1.143, 1.175, 1.166** |
+| `host_slowed` | 0.986, 0.983, 0.971 | 1.005, 0.931, 1.025 | 1.028, 1.054, 1.055 |
+| `wall_s` | 228, 207, 199 | 220, 194, 178 | 213, 200, 195 |
+| a bare run, s | 0.406, 0.378, 0.370 | 0.390, 0.374, 0.315 | 0.373, 0.341, 0.335 |
+| `fleet_work` | 1.072, 1.050, 1.051 | 1.063, 1.052, 1.044 | 1.054, 1.058, 1.047 |
+| `coordinator_cpu` | 1.7, 1.6, 1.7% | 1.8, 1.8, 1.6% | 1.7, 1.7, 1.9% |
+| `coordinator_mb` | 266, 293, 263 | 312, 261, 301 | 332, 295, 302 |
+| `gap_s` | 0.69, 0.45, 0.47 | 0.46, 0.47, 0.44 | 0.46, 0.52, 0.54 |
+| `tail99_s` | 1.83, 1.76, 1.44 | 1.52, 0.85, 1.12 | 1.58, 0.90, 1.21 |
+| verdicts of a fault | 3, 6, 4 | 3, 4, 6 | 2, 5, 4 |
+| verdicts of drift | 42, 46, 36 | 44, 42, 37 | 33, 41, 50 |
+
+All 8,000 jobs were accepted each time, none was wrong, and every cheat was named. **All three medians are 1.098,** so there is neither a gain nor a loss, and the new commit is no slower than the last release.
+
+**That rests on the correction for the host's speed.** Uncorrected, every new run is worse than every old one: the medians are 1.091, 1.129 and 1.166. A bare run took from 0.315 to 0.406 s, so the host's speed did move.
+But the three highest values of `host_slowed` are all the new commit's, and we have not ruled out that it slows the probe itself. Its `wall_s` was below the release's on every seed, and within the range of a0b6ae58.
+
+The coordinators' memory was higher than the release's in every run, by 14% in the median.
