@@ -115,6 +115,9 @@ Playing only some of its 33 lengths would save an hour of the processor, but eve
 | --- | --- | --- | --- | --- |
 | 8f1382dc, beside other work | 30 to 55% for most of it | 66 of 69 steps passed. One test had not followed a change, and one raced with a deadline. Both are mended. | about 3,100 | over 48,000 |
 | 536d4049, beside a check on four cores | 4 to 9% | All 69 passed. | 1,795 | 37,100 |
+| 4ce6fc4f, the same code, with little beside it | next to nothing | 68 passed. In `exec_as_mpirun`, the native launcher of MPICH died of SIGPIPE. | 1,411 | 34,400 |
 
-**The 20 minutes are missed.** 37,100 s fill 32 cores for 1,160 s, so no packing can reach them. The steps with timeouts ended after 1,495 s, and the matrix and the simulated attacks had the last 240 s to themselves.
+That launcher dies so if its ranks end before it has passed on the end of its input: 303 times in 2,291 on two busy cores. The test's first rank now reads its input, and it died in none of 1,978.
+
+**The 20 minutes are missed.** 34,400 s fill 32 cores for 1,075 s, so only near-perfect packing could reach them. In the second run the steps with timeouts ended after 1,495 s, and the matrix and the simulated attacks had the last 240 s to themselves.
 The three dearest steps are the matrix (5,400 s), and the commands' tests and scripts under the detector (3,500 and 3,000 s). Only checking less would make those much cheaper.
